@@ -36,6 +36,7 @@ final class Retention {
 
     private static final long BLOCK_RECORD_BYTES = 400;
     private static final int BLOCK_RECORDS_BUDGET_SHARE = 8;
+    private static final int BLOCK_BATCHES_IN_BUDGET = 20;
 
     /** A large fleet copies everything to everyone only if it would fit for this many more blocks, with their runs. */
     private static final long HORIZON_BLOCKS = 3 * 512;
@@ -124,6 +125,11 @@ final class Retention {
         return Math.min(lowestLimit, budget.cacheLimitBytes()) / 20 * 19;
     }
 
+    /** Block files go so many at a time, since sealing would fall behind if it asked the archive before each. */
+    long blockBatchBytes() {
+        return budget.limitBytes() / BLOCK_BATCHES_IN_BUDGET;
+    }
+
     /** Whether it has lately evicted parts that no replica would keep longer. */
     boolean isOutgrown() {
         return timing.clock().getAsLong() - outgrownUntilNanos < 0;
@@ -192,8 +198,8 @@ final class Retention {
 
     private boolean evictBlocks(long limit, long belowHeight, boolean asked) throws IOException {
         long excess = budget.cachedBytes() - limit;
-        if (asked) {
-            blocks.evict(excess, belowHeight);
+        if (asked && excess > 0) {
+            blocks.evict(excess + blockBatchBytes(), belowHeight);
         }
         return asked || excess <= 0 || !blocks.hasAnyBelow(belowHeight);
     }

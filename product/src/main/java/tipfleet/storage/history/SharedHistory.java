@@ -184,7 +184,7 @@ public final class SharedHistory implements AutoCloseable {
     /** The room that sealed blocks may be downloaded into. */
     public long roomForBlocks(long cachedBytes) {
         return duties.isActive() && retention.wantsEverything() && retention.hasRecentRecords()
-                ? retention.refillLimit() - cachedBytes
+                ? retention.refillLimit() - retention.blockBatchBytes() - cachedBytes
                 : 0;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.Parallel;
 import tipfleet.storage.history.SlowReads;
@@ -84,6 +87,26 @@ class SealingFirstTest {
                 merger.interrupt();
                 merger.join();
             }
+        }
+    }
+
+    /** Each such eviction waits for a listing, on the thread that seals. */
+    @Test
+    void blockFilesAreEvictedManyAtATime() throws IOException {
+        long budgetBytes = SharedHistoryTest.BARE + 2_000_000;
+        try (StoreFleet fleet = new StoreFleet(folder, 3, 1, budgetBytes)) {
+            BlockStore store = fleet.stores.get(ID);
+            fleet.grow(10);
+            while (Files.exists(store.path(fleet.chain.getFirst().hash()))) {
+                fleet.grow(1);
+            }
+
+            assertThat(fleet.chain.stream()
+                            .filter(block -> !Files.exists(store.path(block.hash())))
+                            .mapToLong(block -> DiskBudget.onDisk(
+                                    EncodedBlock.of(block).info().sizeBytes()))
+                            .sum())
+                    .isBetween(budgetBytes / 20, budgetBytes / 10);
         }
     }
 
