@@ -9,4 +9,6 @@ for the call's own.
 **Fix.** After a probe that succeeds the call is made again, and only the second outcome is passed on. A call that is really wrong now
 reaches the node twice. Behind a balancer of several nodes, the second call can still meet one that lags.
 
-**Test.** `SplitRequestTest.anErrorFromBeforeTheNodeHadTheBlockIsNotPassedOn`.
+A model that read this code then saw that a lagging node's `null` passed for a result, and named the tip. It is now treated as an error is.
+
+**Tests.** `SplitRequestTest.anErrorFromBeforeTheNodeHadTheBlockIsNotPassedOn` and `aNullFromANodeThatLacksTheBlockIsNoAnswer`.

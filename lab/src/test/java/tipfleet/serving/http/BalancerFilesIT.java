@@ -1,5 +1,8 @@
 package tipfleet.serving.http;
 
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,7 +24,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.api.Sample;
 
-/** The shipped HAProxy and nginx files, in front of a real query port whose JSON-RPC call takes three seconds. */
+/** The shipped HAProxy and nginx files, in front of a replica that is slow or broken. */
 @Tag("tools")
 class BalancerFilesIT {
     @TempDir
@@ -38,10 +41,7 @@ class BalancerFilesIT {
                 LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
             };
             int port = FreePorts.findRange(1);
-            Endpoint behind = new Endpoint("127.0.0.1", replica.server.port());
-            try (Child _ = balancer.equals("nginx")
-                    ? Nginx.start(List.of(behind), port, folder)
-                    : Haproxy.start(List.of(behind), port, folder)) {
+            try (Child _ = start(balancer, replica.server.port(), port)) {
                 await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
                 String call =
                         "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_getBalance\",\"params\":[\"%s\",\"latest\"]}"
@@ -51,6 +51,36 @@ class BalancerFilesIT {
                 assertThat(asked).hasValue(1);
             }
         }
+    }
+
+    /** The request that meets silence is too large for HAProxy to retry, which keeps the test short. */
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void aReplicaThatHangsUpOrIsSilentToTheLastBringsARefusal(String balancer) throws Exception {
+        HttpServer replica = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        replica.createContext("/", HttpExchange::close);
+        replica.createContext("/silent", _ -> {});
+        replica.createContext("/health/ready", exchange -> exchange.sendResponseHeaders(200, -1));
+        replica.start();
+        int port = FreePorts.findRange(1);
+        try (Child _ = start(balancer, replica.getAddress().getPort(), port)) {
+            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
+
+            for (String path : List.of("/v1/tip", "/rpc", "/silent")) {
+                try (Wire wire = new Wire(port)) {
+                    Wire.Response refusal = wire.send(Wire.post(path, " ".repeat(path.equals("/silent") ? 70_000 : 1))).read();
+                    assertThat(refusal.status()).as(path).isEqualTo(path.equals("/rpc") ? 429 : 503);
+                    assertThat(refusal.at("/error/message")).endsWith("retry");
+                }
+            }
+        } finally {
+            replica.stop(0);
+        }
+    }
+
+    private Child start(String balancer, int replicaPort, int port) throws Exception {
+        List<Endpoint> behind = List.of(new Endpoint("127.0.0.1", replicaPort));
+        return balancer.equals("nginx") ? Nginx.start(behind, port, folder) : Haproxy.start(behind, port, folder);
     }
 
     private static int send(int port, String request) throws IOException {

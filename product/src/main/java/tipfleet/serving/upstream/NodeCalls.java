@@ -115,7 +115,8 @@ final class NodeCalls {
             reverted.value().asObject().put("data", error.path("data").stringValue("0x"));
             return reverted;
         }
-        return CallOutcome.of(reply, !reply.hasNonNull("error"));
+        // No pinned method gives null for a block that the node has.
+        return CallOutcome.of(reply, !reply.hasNonNull("error") && reply.hasNonNull("result"));
     }
 
     /** @param mayRefuse false if the request sends a transaction, since clients repeat a refused request unasked */

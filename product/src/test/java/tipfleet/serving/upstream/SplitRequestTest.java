@@ -110,6 +110,13 @@ class SplitRequestTest {
     }
 
     @Test
+    void aNullFromANodeThatLacksTheBlockIsNoAnswer() {
+        server.script = (_, _) -> JSON.nullNode();
+
+        assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
+    }
+
+    @Test
     void repliesThatHaveNoRoomAreRefusedAndTheirRoomComesBack() throws InterruptedException {
         server.script = (_, _) -> JSON.valueToTree("0".repeat(1_000_000));
 
