@@ -17,7 +17,7 @@ No front of those runs took 1.5 s. When an outage ended, the client sent its who
 until it had opened them all. It then found every attempt slow, took every front out of its rotation, and sent the requests again. A cold replica with idle cores answers 1,024 new connections in 0.33 s.
 
 **Fix.** The client looks at its sockets after every 128 sends, as it already did for requests that fall due. The requests, their times, the deadlines, the limit on connections
-and the checker are unchanged. RESULT
+and the checker are unchanged.
 
 **Wrong guesses.** That the fronts lacked processor time: their threads did wait for cores, but nobody had traced a request. [Counting deadlines from a request's arrival](prompt-refusals.md) was
 right, and could not cure this.

@@ -1,8 +1,9 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.runtime.net.FairBudget;
+import java.net.InetAddress;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.runtime.net.ApiException;
 
 /**
@@ -17,11 +18,11 @@ final class BodyBudget {
     private static final long SPARE_BYTES = 64_000_000;
 
     private final long maxRequestBytes;
-    private final AtomicLong freeBytes;
+    private final FairBudget budget;
 
     BodyBudget(long maxRequestBytes) {
         this.maxRequestBytes = maxRequestBytes;
-        freeBytes = new AtomicLong(maxRequestBytes + SPARE_BYTES);
+        budget = new FairBudget(maxRequestBytes + SPARE_BYTES);
     }
 
     /**
@@ -39,8 +40,11 @@ final class BodyBudget {
     private final class Metered extends InputStream {
         private final InputStream body;
         private final int weight;
+
+        /** Publishers have credentials, so all count as one client. */
+        private final FairBudget.Holding reserved = budget.holdingOf(InetAddress.getLoopbackAddress());
+
         private long readBytes;
-        private long reservedBytes;
 
         Metered(InputStream body, int weight) {
             this.body = body;
@@ -63,8 +67,7 @@ final class BodyBudget {
 
         @Override
         public void close() {
-            freeBytes.addAndGet(reservedBytes);
-            reservedBytes = 0;
+            reserved.close();
         }
 
         void reserve(long bodyBytes) {
@@ -72,12 +75,8 @@ final class BodyBudget {
                 throw new ApiException(
                         413, "too_large", "the body is over the limit of " + maxRequestBytes / weight + " bytes");
             }
-            long more = Math.max(MIN_COST_BYTES, bodyBytes * weight) - reservedBytes;
-            if (more > 0) {
-                if (freeBytes.getAndUpdate(free -> free < more ? free : free - more) < more) {
-                    throw new ApiException(429, "feed_busy", "the feed is reading other large blocks; retry");
-                }
-                reservedBytes += more;
+            if (!reserved.tryGrowTo(Math.max(MIN_COST_BYTES, bodyBytes * weight))) {
+                throw new ApiException(429, "feed_busy", "the feed is reading other large blocks; retry");
             }
         }
     }

@@ -1,5 +1,6 @@
 package tipfleet.serving.admission;
 
+import tipfleet.runtime.net.FairBudget;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;

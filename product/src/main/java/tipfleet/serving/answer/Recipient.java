@@ -28,7 +28,7 @@ public interface Recipient {
         return System.nanoTime();
     }
 
-    /** Whose share of a {@link tipfleet.serving.admission.FairBudget} the call takes. Any thread may ask. */
+    /** Whose share of a {@link tipfleet.runtime.net.FairBudget} the call takes. Any thread may ask. */
     default InetAddress client() {
         return InetAddress.getLoopbackAddress();
     }

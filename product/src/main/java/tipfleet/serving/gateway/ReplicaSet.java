@@ -14,7 +14,7 @@ import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.gateway.ShareDealer.Health;
 
 /**

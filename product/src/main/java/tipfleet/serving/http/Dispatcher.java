@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ConnectionParking;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.LoadShedder;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import tipfleet.protocol.Timing;
 import tipfleet.runtime.os.LowPriority;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;

@@ -23,7 +23,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Machine;
 import tipfleet.runtime.os.MonotonicClock;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;

@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Headroom;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.QueryMetrics;

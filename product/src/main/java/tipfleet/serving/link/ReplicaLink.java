@@ -20,7 +20,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;

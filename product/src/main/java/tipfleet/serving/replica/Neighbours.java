@@ -16,7 +16,7 @@ import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 

@@ -1,6 +1,6 @@
 package tipfleet.serving.rpc;
 
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 
 /**
  * What all of one port's WebSockets may make it keep. Each kind leaves a little to every socket, which no other can take:

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.ChannelFailures;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;

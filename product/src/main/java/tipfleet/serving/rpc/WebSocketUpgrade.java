@@ -23,7 +23,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import tipfleet.runtime.net.PausedReads;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.api.Bodies;

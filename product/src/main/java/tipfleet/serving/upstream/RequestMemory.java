@@ -1,9 +1,9 @@
 package tipfleet.serving.upstream;
 
 import java.net.InetAddress;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 
-/** What one request that waits for the node has of the memory that all of them share. Any thread may use it. */
+/** Weighs what one request that waits for the node keeps, against the memory that all of them share. Any thread may use it. */
 final class RequestMemory implements AutoCloseable {
     /** Bytes are kept as they came, in the response's buffer, and in its copy. */
     private static final int COPIES = 3;
@@ -11,14 +11,10 @@ final class RequestMemory implements AutoCloseable {
     /** A parsed value with its place in its parent. */
     private static final int VALUE_BYTES = 100;
 
-    private final FairBudget budget;
-    private final InetAddress client;
-    private long takenBytes;
-    private boolean closed;
+    private final FairBudget.Holding holding;
 
     RequestMemory(FairBudget budget, InetAddress client) {
-        this.budget = budget;
-        this.client = client;
+        holding = budget.holdingOf(client);
     }
 
     /** Whether there is room for the request's own body, parsed. */
@@ -27,29 +23,20 @@ final class RequestMemory implements AutoCloseable {
         for (byte character : body) {
             values += character == ',' || character == '[' || character == '{' ? 1 : 0;
         }
-        return tryTake((long) COPIES * body.length + values * VALUE_BYTES);
+        return holding.tryAdd((long) COPIES * body.length + values * VALUE_BYTES);
     }
 
     /** Whether there is room for so many bytes of replies. */
     boolean tryKeep(int bytes) {
-        return tryTake((long) COPIES * bytes);
+        return holding.tryAdd((long) COPIES * bytes);
     }
 
-    synchronized void forget(int bytes) {
-        takenBytes -= (long) COPIES * bytes;
-        budget.add(client, (long) -COPIES * bytes);
+    void forget(int bytes) {
+        holding.giveBack((long) COPIES * bytes);
     }
 
     @Override
-    public synchronized void close() {
-        budget.add(client, -takenBytes);
-        takenBytes = 0;
-        closed = true;
-    }
-
-    private synchronized boolean tryTake(long bytes) {
-        boolean taken = !closed && budget.tryTake(client, bytes);
-        takenBytes += taken ? bytes : 0;
-        return taken;
+    public void close() {
+        holding.close();
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Lifecycle;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;

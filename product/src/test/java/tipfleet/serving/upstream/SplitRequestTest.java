@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.follow.ScriptedServer;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.protocol.ledger.Hex;
-import tipfleet.serving.admission.FairBudget;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.BlockName;

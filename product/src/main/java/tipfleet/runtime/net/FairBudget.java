@@ -1,4 +1,4 @@
-package tipfleet.serving.admission;
+package tipfleet.runtime.net;
 
 import io.netty.channel.Channel;
 import java.net.InetAddress;
@@ -52,6 +52,43 @@ public final class FairBudget {
         total += change;
         if (held.merge(client, change, Long::sum) == 0) {
             held.remove(client);
+        }
+    }
+
+    public Holding holdingOf(InetAddress client) {
+        return new Holding(client);
+    }
+
+    /** What one request or connection has taken, all of which closing gives back. Any thread may use it. */
+    public final class Holding implements AutoCloseable {
+        private final InetAddress client;
+        private long taken;
+        private boolean closed;
+
+        private Holding(InetAddress client) {
+            this.client = client;
+        }
+
+        public synchronized boolean tryAdd(long amount) {
+            boolean fits = !closed && tryTake(client, amount);
+            taken += fits ? amount : 0;
+            return fits;
+        }
+
+        /** Takes what it lacks of that much, if anything. */
+        public synchronized boolean tryGrowTo(long amount) {
+            return amount <= taken || tryAdd(amount - taken);
+        }
+
+        public synchronized void giveBack(long amount) {
+            taken -= amount;
+            add(client, -amount);
+        }
+
+        @Override
+        public synchronized void close() {
+            giveBack(taken);
+            closed = true;
         }
     }
 }
