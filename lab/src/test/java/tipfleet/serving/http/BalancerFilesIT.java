@@ -1,12 +1,12 @@
 package tipfleet.serving.http;
 
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +68,8 @@ class BalancerFilesIT {
 
             for (String path : List.of("/v1/tip", "/rpc", "/silent")) {
                 try (Wire wire = new Wire(port)) {
-                    Wire.Response refusal = wire.send(Wire.post(path, " ".repeat(path.equals("/silent") ? 70_000 : 1))).read();
+                    Wire.Response refusal = wire.send(Wire.post(path, " ".repeat(path.equals("/silent") ? 70_000 : 1)))
+                            .read();
                     assertThat(refusal.status()).as(path).isEqualTo(path.equals("/rpc") ? 429 : 503);
                     assertThat(refusal.at("/error/message")).endsWith("retry");
                 }

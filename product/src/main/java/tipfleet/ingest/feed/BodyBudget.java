@@ -1,10 +1,10 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.runtime.net.FairBudget;
-import java.net.InetAddress;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.FairBudget;
 
 /**
  * Bounds the heap by bounding the request bytes that are being turned into blocks at any moment. A request that does

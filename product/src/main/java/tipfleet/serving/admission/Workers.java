@@ -1,12 +1,12 @@
 package tipfleet.serving.admission;
 
-import tipfleet.runtime.net.FairBudget;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import tipfleet.runtime.net.FairBudget;
 
 /** Threads for work that may be too long for an event loop, with a bounded backlog. Clients share both fairly. */
 public final class Workers {

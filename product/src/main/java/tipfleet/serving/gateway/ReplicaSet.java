@@ -11,10 +11,10 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.Witnesses;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
-import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.gateway.ShareDealer.Health;
 
 /**

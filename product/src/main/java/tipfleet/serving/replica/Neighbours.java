@@ -14,9 +14,9 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.Witnesses;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
-import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 
