@@ -12,6 +12,7 @@ addresses that its seat has left, and the gateway follows it only if its own set
 
 **What no design can tell.** If most seats of another live fleet, with the same credentials, have or once had the addresses in the gateway's settings, then those are that fleet's settings too.
 
-**Cost.** Moves that 0.5.0 made name no former address. A gateway that needs one of them for its majority waits, and says that `--coordinators` needs the new addresses.
+**Cost.** Moves that 0.5.0 made name no former address. A model that tested upgrades found that this kept out the gateways of a fleet that had replaced two nodes, so a coordinator node now adds the address from
+its own settings. If those have been updated, or it still runs 0.5.0, such a gateway waits, and says that `--coordinators` needs the new addresses.
 
 **Test.** `MovedSeatSearchTest`, over real links. `FleetIdentity` no longer takes a time.

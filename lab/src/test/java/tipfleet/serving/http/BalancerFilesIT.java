@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,7 @@ class BalancerFilesIT {
     @ParameterizedTest
     @ValueSource(strings = {"haproxy", "nginx"})
     void aReplicaThatHangsUpOrIsSilentToTheLastBringsARefusal(String balancer) throws Exception {
-        HttpServer replica = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        HttpServer replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         replica.createContext("/", HttpExchange::close);
         replica.createContext("/silent", _ -> {});
         replica.createContext("/health/ready", exchange -> exchange.sendResponseHeaders(200, -1));

@@ -116,7 +116,7 @@ final class FleetLinks {
             Connection connection = new Connection(link);
             connections.put(link, connection);
             counters.openLinks.increment();
-            link.send(wrap(null, book.moves()));
+            link.send(wrap(null, book.movesWithEveryAddress()));
             onOpened(connection);
         }
 
@@ -133,7 +133,7 @@ final class FleetLinks {
         }
 
         void announceMoves() {
-            D news = wrap(null, book.moves());
+            D news = wrap(null, book.movesWithEveryAddress());
             connections.keySet().forEach(link -> link.send(news));
         }
     }

@@ -43,6 +43,13 @@ public final class AddressBook {
         return List.copyOf(moves.values());
     }
 
+    /** For a gateway that starts. The settings make up for the address that a move of 0.5.0 did not note. */
+    public synchronized List<Move> movesWithEveryAddress() {
+        return moves.values().stream()
+                .map(move -> new Move(move.seat(), move.generation(), move.endpoint(), addressesOf(move.seat())))
+                .toList();
+    }
+
     /** Takes in the moves that are news, and returns whether any was. */
     public synchronized boolean learn(Collection<Move> heard) {
         boolean changed = false;

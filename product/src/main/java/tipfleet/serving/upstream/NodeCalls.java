@@ -218,9 +218,7 @@ final class NodeCalls {
             return NodeReply.NOT_TAKEN;
         }
         long startNanos = System.nanoTime();
-        NodeReply asked = patience.equals(POOL_PATIENCE)
-                ? node.callUnlessSilent(client, call, patience)
-                : node.call(client, call, patience);
+        NodeReply asked = node.call(client, call, patience);
         if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
             silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
         }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
@@ -42,12 +41,6 @@ final class UpstreamNode implements AutoCloseable {
     private final RpcEndpoint endpoint;
     private final FairTurns slots = new FairTurns(MAX_CALLS_AT_ONCE);
     private final AtomicBoolean answering = new AtomicBoolean(true);
-    private final AtomicLong responses = new AtomicLong();
-    private final AtomicBoolean probing = new AtomicBoolean();
-
-    /** How many responses there had been when a call began that waited in vain. */
-    private volatile long silentAfter = -1;
-
     private volatile Name name = new Name(false, System.nanoTime());
 
     UpstreamNode(URI url) {
@@ -71,7 +64,6 @@ final class UpstreamNode implements AutoCloseable {
         }
         try {
             RpcResponse response = endpoint.send(List.of(call), patience);
-            responses.incrementAndGet();
             JsonNode reply = response.replies().get(0);
             boolean limited = response.status() == TOO_MANY_REQUESTS
                     || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
@@ -90,38 +82,6 @@ final class UpstreamNode implements AutoCloseable {
             return failed(String.valueOf(e.getMessage()), true);
         } finally {
             slots.release(client);
-        }
-    }
-
-    /**
-     * For a call that the client can do without. Once the node has been silent for the whole of one, they are made one at a
-     * time and nobody waits for them, until it speaks again.
-     */
-    NodeReply callUnlessSilent(InetAddress client, RpcCall call, Duration patience) throws InterruptedException {
-        long heard = responses.get();
-        if (heard == silentAfter) {
-            probe(client, call, patience);
-            return NodeReply.NOT_TAKEN;
-        }
-        long startNanos = System.nanoTime();
-        NodeReply reply = call(client, call, patience);
-        if (System.nanoTime() - startNanos >= patience.toNanos()) {
-            silentAfter = heard;
-        }
-        return reply;
-    }
-
-    private void probe(InetAddress client, RpcCall call, Duration patience) {
-        if (probing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    call(client, call, patience);
-                } catch (InterruptedException e) {
-                    Thread.currentThread().interrupt();
-                } finally {
-                    probing.set(false);
-                }
-            });
         }
     }
 

@@ -48,6 +48,8 @@ class MovesTest {
         Files.writeString(folder.resolve("old"), json, UTF_8);
 
         assertThat(register("old").book().moves()).containsExactly(MOVE);
+        assertThat(register("old").book().movesWithEveryAddress().getFirst().former())
+                .contains(new Endpoint("c.example", 7100));
     }
 
     @Test

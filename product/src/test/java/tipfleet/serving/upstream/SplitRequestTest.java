@@ -3,16 +3,13 @@ package tipfleet.serving.upstream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 import static tipfleet.serving.api.Sample.A9;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -71,22 +68,15 @@ class SplitRequestTest {
     }
 
     @Test
-    void laterLookUpsDoNotWaitForASilentNodeUntilItSpeaksAgain() throws InterruptedException {
-        CompletableFuture<JsonNode> pooled = new CompletableFuture<>();
-        server.script = (_, _) -> pooled.join();
-        long startNanos = System.nanoTime();
-        for (int i = 0; i < 20; i++) {
-            assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'")
-                            .at("/0/result")
-                            .isNull())
-                    .isTrue();
-        }
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
+    void oneSlowLookUpHidesNoPooledTransactionFromTheNext() throws InterruptedException {
+        server.script = (_, _) -> after(1500, JSON.createObjectNode());
+        assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isNull())
+                .isTrue();
 
-        pooled.complete(JSON.createObjectNode());
+        server.script = (_, _) -> JSON.createObjectNode();
 
-        await().until(() ->
-                answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isObject());
+        assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isObject())
+                .isTrue();
     }
 
     @Test
