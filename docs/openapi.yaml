@@ -344,7 +344,7 @@ paths:
                     type: array
                     items: {$ref: '#/components/schemas/Header'}
                   missing:
-                    description: Unserved blocks that no live feed has, and served ones of which no copy is left. Post them again with head=false.
+                    description: Unserved blocks that no live feed has, and served ones that a replica needs and of which no copy is left. Post them again with head=false.
                     type: array
                     items: {$ref: '#/components/schemas/Hash'}
         '401': {$ref: '#/components/responses/Rejected'}

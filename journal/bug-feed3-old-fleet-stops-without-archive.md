@@ -12,7 +12,8 @@ a year of 2 s blocks one hash in 10^12 is one.
 
 The index must never call a used hash new. So it answers only when it has just read a sound page for every entry that the chain has forgotten.
 A restore may replace entries, so each page names the chain that it was written under. After a start, or a chain that does not continue the last,
-the file is cut to what the lineage says is common, and its last entry is compared with the fleet's.
+the file is cut to what the lineage says is common, and its last entry is compared with the fleet's. A model that read this saw that
+the comparison could itself need the archive, so the parent of the chain's first entry counts too.
 
 With 10,000 blocks and that budget, real processes stopped at block 401 of an outage before the fix. With it they took all 1,200, across a
 restart of the feed. Three reused hashes got 503, 409 and 409. Each is one run.

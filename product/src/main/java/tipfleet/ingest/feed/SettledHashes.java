@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
-import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.FolderProof;
 import tipfleet.protocol.shard.Shards;
@@ -134,7 +133,8 @@ final class SettledHashes {
         Walk whole = walk(Long.MAX_VALUE, _ -> false);
         long shared = whole.last() == null ? 0 : sharedEntries(whole.last().getLong(1), chain);
         Walk common = walk(Math.min(whole.pages(), shared / LogPage.ENTRIES), _ -> false);
-        long pages = common.last() == null || endsAsInLog(common.last(), common.pages(), log) ? common.pages() : 0;
+        long pages =
+                common.last() == null || endsAsInLog(common.last(), common.pages(), chain, log) ? common.pages() : 0;
         try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
             out.truncate(pages * PAGE_BYTES);
             out.force(true);
@@ -147,14 +147,20 @@ final class SettledHashes {
         return Math.min(GenerationStart.sharedEntries(then, chain).orElse(0), chain.settledCount());
     }
 
-    /** For the same reason, the lineage alone is not enough. */
-    private static boolean endsAsInLog(ByteBuffer lastPage, long pages, ArchivedLog log) throws IOException {
-        Settled last = log.from(pages * LogPage.ENTRIES - 1).getFirst();
-        return lastPage.getLong(PAYLOAD_BYTES - Long.BYTES)
-                == UNSALTED.point(last.block().hash());
+    /**
+     * For the same reason, the lineage alone is not enough. In an outage the chain remembers everything after some page, and its first
+     * entry's parent then spares a read of the archive.
+     */
+    private static boolean endsAsInLog(ByteBuffer lastPage, long pages, Chain chain, ArchivedLog log)
+            throws IOException {
+        long last = lastPage.getLong(PAYLOAD_BYTES - Long.BYTES);
+        long count = pages * LogPage.ENTRIES;
+        return chain.recentSettled().stream()
+                        .anyMatch(next -> next.sequence() == count
+                                && UNSALTED.point(next.block().parent()) == last)
+                || UNSALTED.point(log.from(count - 1).getFirst().block().hash()) == last;
     }
 
-    /** It is not synced: a page that a crash tears is read again. */
     private void write(long number, Chain chain) throws IOException {
         ByteBuffer page = ByteBuffer.allocate(PAYLOAD_BYTES).put(FORMAT).putLong(chain.version());
         nextPage.forEach(hash -> page.putLong(UNSALTED.point(hash)));
@@ -163,6 +169,10 @@ final class SettledHashes {
                 damaged = true;
             }
             Channels.newOutputStream(out.position(number * PAGE_BYTES)).write(ChecksummedFrames.frame(page.array()));
+            // Older pages can be read from the archive again. The newest may be needed just when that is away.
+            if ((number + 2) * LogPage.ENTRIES > LogPage.firstRemembered(chain)) {
+                out.force(false);
+            }
         }
     }
 

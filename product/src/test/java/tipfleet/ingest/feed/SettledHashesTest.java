@@ -60,6 +60,19 @@ class SettledHashesTest {
     }
 
     @Test
+    void aFeedThatWasDownDuringAnOutageGoesOnIfTheChainRemembersAllThatItLacks() throws IOException {
+        settleAndArchive(0, 140);
+        hashes.extend(chain());
+        bucket.setAway(true);
+        settle(0, 128 + 64);
+
+        restart();
+        hashes.extend(chain());
+
+        assertKnowsTheLog();
+    }
+
+    @Test
     void aNewFeedVouchesForNothingUntilItHasReadTheArchive() throws IOException {
         settleAndArchive(0, 20_000);
         bucket.setAway(true);
