@@ -118,8 +118,8 @@ final class Director {
             log.began(FaultKind.PAUSE, List.of(Step.LEDGER));
             return;
         }
-        if (step.pausesArchive()) {
-            injector.hideArchive(step.lasts());
+        if (step.hitsArchive()) {
+            new ArchiveFaults(testbed, log).inject(step, cue.random());
             return;
         }
         // A clock may jump whatever else befalls its node.

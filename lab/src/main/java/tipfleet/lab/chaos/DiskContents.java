@@ -1,5 +1,8 @@
 package tipfleet.lab.chaos;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Changes the data folder of a node that is not running. It knows nothing of the files' formats. */
 final class DiskContents {
-    private static final int DAMAGED_BYTES = 8;
+    private static final int DAMAGED_BYTES = Long.BYTES;
 
     private DiskContents() {}
 
@@ -52,15 +55,17 @@ final class DiskContents {
             default -> files.get(random.nextInt(files.size()));
         };
         long start = random.nextLong(victim.length());
-        try (RandomAccessFile file = new RandomAccessFile(victim, "rw")) {
-            for (long at = start; at < Math.min(start + DAMAGED_BYTES, file.length()); at++) {
-                file.seek(at);
-                int original = file.read();
-                file.seek(at);
-                file.write(~original);
-            }
+        try (FileChannel file = FileChannel.open(victim.toPath(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            invert(file, start);
         }
         sync(victim.toPath());
         return "%s at byte %d of %d".formatted(victim, start, victim.length());
+    }
+
+    /** Doing it again undoes it. */
+    static void invert(FileChannel file, long start) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(DAMAGED_BYTES);
+        file.read(bytes, start);
+        file.write(bytes.putLong(0, ~bytes.getLong(0)).flip(), start);
     }
 }

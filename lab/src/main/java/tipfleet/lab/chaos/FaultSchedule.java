@@ -18,6 +18,7 @@ public final class FaultSchedule {
     /** No episode ends sooner, with the calm after it, so this many fill any run. */
     private static final Duration SHORTEST_EPISODE = Duration.ofSeconds(2);
 
+    private static final String EPISODES = "episodes.txt";
     private static final int OVERLAID_ONE_IN = 3;
     private static final int MAX_OVERLAY_OFFSET_MILLIS = 4000;
 
@@ -47,26 +48,32 @@ public final class FaultSchedule {
     /** Rounds of all the built-in episodes, shuffled, of which some have a second laid over them. */
     public static FaultSchedule drawn(long seed, Duration length) {
         Random random = new Random(seed);
-        List<Episode> catalogue = new ArrayList<>(builtIn().episodes);
-        // Losing two coordinators' disks at once would be more than any replicated log can survive.
-        List<Step> overlays = catalogue.stream()
-                .filter(episode -> episode.steps().size() == 1 && !episode.isForEachNode())
-                .map(episode -> episode.steps().getFirst())
-                .filter(step -> !step.kind().losesData())
-                .toList();
+        List<Episode> catalogue = new ArrayList<>(builtIn(EPISODES));
+        List<Step> overlays = overlays();
         List<Episode> episodes = new ArrayList<>();
         while (episodes.size() <= length.dividedBy(SHORTEST_EPISODE)) {
             Collections.shuffle(catalogue, random);
             for (Episode episode : catalogue) {
-                List<Step> steps = new ArrayList<>(episode.steps());
-                if (random.nextInt(OVERLAID_ONE_IN) == 0 && !episode.isForEachNode()) {
-                    Step overlay = overlays.get(random.nextInt(overlays.size()));
-                    steps.add(overlay.later(Duration.ofMillis(random.nextInt(MAX_OVERLAY_OFFSET_MILLIS))));
-                }
-                episodes.add(new Episode(steps));
+                episodes.add(sometimesOverlaid(episode, overlays, random));
             }
         }
         return new FaultSchedule(episodes);
+    }
+
+    /** The same episodes, with a restore or a fault of the archive before each. Some of those have a fault of the nodes laid over them. */
+    public FaultSchedule withDisasters(long seed) {
+        Random random = new Random(~seed);
+        List<Episode> disasters = new ArrayList<>(builtIn("disasters.txt"));
+        List<Step> overlays = overlays().stream().filter(step -> !step.hitsArchive()).toList();
+        List<Episode> mixed = new ArrayList<>();
+        for (int i = 0; i < episodes.size(); i++) {
+            if (i % disasters.size() == 0) {
+                Collections.shuffle(disasters, random);
+            }
+            mixed.add(sometimesOverlaid(disasters.get(i % disasters.size()), overlays, random));
+            mixed.add(episodes.get(i));
+        }
+        return new FaultSchedule(mixed);
     }
 
     /** The same schedule, in which every kill also drops the node's unsynced writes. */
@@ -90,9 +97,27 @@ public final class FaultSchedule {
         return steps().anyMatch(step -> step.kind() == kind);
     }
 
-    private static FaultSchedule builtIn() {
-        try (InputStream in = Objects.requireNonNull(FaultSchedule.class.getResourceAsStream("episodes.txt"))) {
-            return parse(new String(in.readAllBytes(), StandardCharsets.UTF_8));
+    /** None loses data: with two coordinators' disks gone at once, no replicated log can survive. */
+    private static List<Step> overlays() {
+        return builtIn(EPISODES).stream()
+                .filter(episode -> episode.steps().size() == 1 && !episode.isForEachNode())
+                .map(episode -> episode.steps().getFirst())
+                .filter(step -> !step.kind().losesData())
+                .toList();
+    }
+
+    private static Episode sometimesOverlaid(Episode episode, List<Step> overlays, Random random) {
+        List<Step> steps = new ArrayList<>(episode.steps());
+        if (random.nextInt(OVERLAID_ONE_IN) == 0 && !episode.isForEachNode()) {
+            Step overlay = overlays.get(random.nextInt(overlays.size()));
+            steps.add(overlay.later(Duration.ofMillis(random.nextInt(MAX_OVERLAY_OFFSET_MILLIS))));
+        }
+        return new Episode(steps);
+    }
+
+    private static List<Episode> builtIn(String name) {
+        try (InputStream in = Objects.requireNonNull(FaultSchedule.class.getResourceAsStream(name))) {
+            return parse(new String(in.readAllBytes(), StandardCharsets.UTF_8)).episodes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package tipfleet.lab.chaos;
 
+import tipfleet.runtime.control.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ final class Injector {
     /** How far the fleet moves on between the copying of a disk and its return. */
     private static final Duration AGEING = Duration.ofSeconds(5);
 
+    private static final Duration RESTORE_PATIENCE = Duration.ofMinutes(2);
     private static final int MAX_RESTART_GAP_MILLIS = 700;
 
     private final Testbed testbed;
@@ -68,6 +70,9 @@ final class Injector {
         Thread.sleep(step.lasts());
         if (step.kind().endsProcess()) {
             restartInAnyOrder(nodes, random);
+            if (step.kind() == FaultKind.WIPE && nodes.containsAll(testbed.fleet().nodes(Role.COORDINATOR))) {
+                restore();
+            }
         } else {
             log.healing(ids(nodes));
             undo.run();
@@ -77,16 +82,18 @@ final class Injector {
         }
     }
 
-    void hideArchive(Duration length) throws IOException, InterruptedException {
-        List<String> archive = List.of(Step.ARCHIVE);
-        LOG.info("pause {}", archive);
-        Undo undo =
-                testbed.volumes().hide(testbed.fleet().settings().directory().resolve(Step.ARCHIVE));
-        log.began(FaultKind.PAUSE, archive);
-        Thread.sleep(length);
-        log.healing(archive);
-        undo.run();
-        log.ready(Step.ARCHIVE);
+    /** As an operator does, it tries again until the nodes are up and the archive answers. */
+    private void restore() throws IOException, InterruptedException {
+        for (long deadline = System.nanoTime() + RESTORE_PATIENCE.toNanos(); ; Thread.sleep(Duration.ofSeconds(1))) {
+            try {
+                LOG.info("{}", Tools.tipfleet("restore", "--dir", testbed.fleet().settings().directory()));
+                return;
+            } catch (IOException e) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private void stepClocks(List<LocalNode> nodes, Duration offset) throws IOException, InterruptedException {

@@ -19,7 +19,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
     /** Once paused, the ledger stays unreachable until the fleet serves again without it. */
     static final String LEDGER = "ledger";
 
-    /** Can only be paused. It then looks like an empty folder that takes no writes. */
+    /** Takes only the faults that {@link ArchiveFaults} makes. */
     static final String ARCHIVE = "archive";
 
     /** Repeats the episode for every node in turn. */
@@ -31,6 +31,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
             "(replica|coordinator|feed|gateway)-[0-9]+|replicas?|all-but-one|leader|follower|quorum|coordinators|feed|gateway|all|"
                     + EACH);
     private static final Set<FaultKind> ONLY_OBSERVED = Set.of(FaultKind.CRASH, FaultKind.ISOLATE);
+    private static final Set<FaultKind> OF_ARCHIVE = Set.of(FaultKind.PAUSE, FaultKind.OLD_DISK, FaultKind.DAMAGE);
 
     static Step parse(String text) {
         Matcher words = FORM.matcher(text.strip().replaceAll("\\s+", " "));
@@ -47,9 +48,9 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
         require(words.group(4) != null, "say how long the fault lasts, as in 'for 5s'");
         boolean needsAmount = kind == FaultKind.DELAY || kind == FaultKind.CLOCK_STEP;
         require(needsAmount == (words.group(6) != null), "delay and clock-step, and only they, take 'by AMOUNT'");
-        boolean pausesArchive = kind == FaultKind.PAUSE && targets.equals(List.of(ARCHIVE));
+        boolean hitsArchive = OF_ARCHIVE.contains(kind) && targets.equals(List.of(ARCHIVE));
         for (String target : targets) {
-            require(pausesArchive || TARGET.matcher(target).matches(), "'" + target + "' is no target");
+            require(hitsArchive || TARGET.matcher(target).matches(), "'" + target + "' is no target");
             require(kind != FaultKind.STALL || target.startsWith("replica"), "only replicas import");
             require(kind != FaultKind.HUNG_DISK || target.startsWith("replica"), "only replicas' disks can be hung");
         }
@@ -69,7 +70,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
         return targets.contains(LEDGER);
     }
 
-    boolean pausesArchive() {
+    boolean hitsArchive() {
         return targets.contains(ARCHIVE);
     }
 

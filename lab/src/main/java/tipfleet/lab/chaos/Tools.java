@@ -1,5 +1,7 @@
 package tipfleet.lab.chaos;
 
+import tipfleet.lab.fleet.Installation;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +16,11 @@ final class Tools {
     /** Returns what the command printed. */
     static String run(Object... command) throws IOException, InterruptedException {
         return feed("", command);
+    }
+
+    /** Runs one of the operator's commands. */
+    static String tipfleet(String subcommand, Object... arguments) throws IOException, InterruptedException {
+        return run(Stream.concat(Installation.command("tool", subcommand).stream(), Arrays.stream(arguments)).toArray());
     }
 
     static String feed(String input, Object... command) throws IOException, InterruptedException {

@@ -64,6 +64,11 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--power-loss", description = "Make every kill drop the node's unsynced writes. Needs root.")
     private boolean powerLoss;
 
+    @Option(
+            names = "--disasters",
+            description = "Put a restore, an archive that goes back to a backup, or a damaged one before each episode.")
+    private boolean disasters;
+
     @Option(names = "--replicas", paramLabel = "N", description = "How many replicas.")
     private int replicas = 5;
 
@@ -141,6 +146,7 @@ final class ChaosCommand implements Callable<Integer> {
             FaultSchedule schedule = script == null
                     ? FaultSchedule.drawn(seed, duration)
                     : FaultSchedule.parse(Files.readString(script));
+            schedule = disasters ? schedule.withDisasters(seed) : schedule;
             return new ChaosSettings(
                     fleet,
                     LedgerSettings.of(seed, blockBytes, blockInterval).withForkPercent(FORK_PERCENT),

@@ -53,6 +53,17 @@ class FaultScheduleTest {
     }
 
     @Test
+    void disastersComeBetweenASeedsOwnEpisodes() {
+        FaultSchedule usual = FaultSchedule.drawn(7, ofMinutes(1));
+
+        FaultSchedule mixed = usual.withDisasters(7);
+
+        assertThat(mixed.episodes()).containsSubsequence(usual.episodes());
+        assertThat(mixed.steps().map(Step::toString))
+                .contains("wipe coordinators for 1000ms", "old-disk archive for 5000ms", "damage archive for 10000ms");
+    }
+
+    @Test
     void theEpisodeLinesOfALogReplayAsAScript() {
         for (Episode episode : FaultSchedule.drawn(7, ofMinutes(30)).episodes()) {
             assertThat(Episode.parse(episode.toString())).isEqualTo(episode);

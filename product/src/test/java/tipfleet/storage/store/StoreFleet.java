@@ -1,5 +1,8 @@
 package tipfleet.storage.store;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import tipfleet.protocol.chain.Chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -81,6 +84,13 @@ final class StoreFleet implements AutoCloseable {
     private final AtomicLong nanos = new AtomicLong();
     private final Map<String, BlockStore> reachable = new ConcurrentHashMap<>();
     private int finalCount;
+    private final Queue<Block> reposted = new ArrayDeque<>();
+
+    /** The chain with which the present generation began. While it is null, stores are told of none. */
+    private Chain founded;
+
+    /** All that has been published and settled up to some moment. */
+    record Ledger(List<Block> chain, List<Settled> log) {}
 
     private final Set<String> dying = ConcurrentHashMap.newKeySet();
     /** Runs after each replica's turn. */
@@ -115,6 +125,20 @@ final class StoreFleet implements AutoCloseable {
         BlockStore store = BlockStore.open(data(id), settings, reached, this::ask, () -> {});
         store.begin(Stores.ORIGIN);
         Stores.recover(store);
+        join(id, store);
+    }
+
+    /** Leaves a store open for the caller to run, with no lease, no peers that ask it and no more blocks. */
+    BlockStore cutOff(String id) {
+        line(id).heal();
+        reachable.remove(id);
+        BlockStore store = stores.remove(id);
+        store.upkeep().follow(granted(), () -> false);
+        assign();
+        return store;
+    }
+
+    void join(String id, BlockStore store) {
         stores.put(id, store);
         reachable.put(id, store);
         assign();
@@ -150,11 +174,42 @@ final class StoreFleet implements AutoCloseable {
         dying.add(id);
     }
 
+    void found(int generation) {
+        founded = (founded == null ? Chain.EMPTY : granted()).inGeneration(generation);
+    }
+
+    /** As much of the coordinator's chain as a store's history depends on. It remembers the whole log. */
+    Chain granted() {
+        return new Chain(
+                founded.version(), null, List.of(), List.of(), null, 0, log.size(), List.copyOf(log), List.of(), founded.lineage());
+    }
+
+    Ledger ledger() {
+        return new Ledger(List.copyOf(chain), List.copyOf(log));
+    }
+
+    /** Forgets all that came later, as a restore does. */
+    void goBackTo(Ledger earlier) {
+        reposted.clear();
+        chain.subList(earlier.chain().size(), chain.size()).clear();
+        log.subList(earlier.log().size(), log.size()).clear();
+        finalCount = chain.size() - FORK_WINDOW;
+    }
+
+    /** Has {@link #grow} publish that block before it makes up any. */
+    void repost(Block block) {
+        reposted.add(block);
+    }
+
     /** Publishes blocks, some with a rival that is served and abandoned, with a round of work after each. */
     void grow(int blocks) throws IOException {
         for (int i = 0; i < blocks; i++) {
             int size = random.nextInt(4) == 0 ? 40 + random.nextInt(40) : random.nextInt(12);
-            chain.add(chain.isEmpty() ? names.block(5, Stores.ORIGIN, size) : names.child(chain.getLast(), size));
+            if (reposted.isEmpty()) {
+                chain.add(chain.isEmpty() ? names.block(5, Stores.ORIGIN, size) : names.child(chain.getLast(), size));
+            } else {
+                chain.add(reposted.remove());
+            }
             if (chain.size() > FORK_WINDOW) {
                 Block next = chain.get(finalCount++);
                 log.add(new Settled(log.size(), EncodedBlock.of(next).info(), false));
@@ -191,6 +246,9 @@ final class StoreFleet implements AutoCloseable {
 
     private void takeTurn(String id) throws IOException {
         BlockStore store = stores.get(id);
+        if (founded != null) {
+            store.upkeep().follow(granted(), () -> true);
+        }
         try {
             importInto(store);
         } catch (IOException e) {

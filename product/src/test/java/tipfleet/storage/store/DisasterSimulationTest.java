@@ -1,0 +1,26 @@
+package tipfleet.storage.store;
+
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** {@code -Ddisaster.seed=N} replays a seed, and {@code -Ddisaster.seeds=N} runs so many from there. */
+@Tag("long")
+class DisasterSimulationTest {
+    @TempDir
+    Path folder;
+
+    static LongStream seeds() {
+        Long first = Long.getLong("disaster.seed");
+        return first == null ? LongStream.of(1, 2) : LongStream.range(first, first + Long.getLong("disaster.seeds", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noStepBackGivesAWrongAnswerOrLosesWhatHadACopy(long seed) {
+        new DisasterSimulation().accept(folder, seed);
+    }
+}
