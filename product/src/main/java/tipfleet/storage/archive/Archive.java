@@ -1,5 +1,6 @@
 package tipfleet.storage.archive;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -32,6 +33,10 @@ public final class Archive implements ObjectStore {
     private final TransferTimes transfers = new TransferTimes();
     private final ObjectStore store;
     private final Supplier<@Nullable FleetId> fleet;
+
+    private interface Read<T, E extends IOException> {
+        T within(Duration timeout) throws E;
+    }
 
     /** @param fleet this node's fleet; the archive is away until that is known */
     public Archive(ObjectStore store, Supplier<@Nullable FleetId> fleet) {
@@ -88,7 +93,9 @@ public final class Archive implements ObjectStore {
 
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
         store.put(key, content, leftAfterCheck(timeout));
+        confirmWrite(deadline);
     }
 
     @Override
@@ -97,6 +104,7 @@ public final class Archive implements ObjectStore {
         Deadline deadline = Deadline.after(transfers.allowed(key, left));
         try {
             store.put(key, file, checksum, deadline.left());
+            confirmWrite(deadline);
         } catch (ArchiveAwayException e) {
             throw noted(e, key, deadline);
         }
@@ -104,30 +112,27 @@ public final class Archive implements ObjectStore {
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
         store.putIfAbsent(key, content, leftAfterCheck(timeout));
+        confirmWrite(deadline);
     }
 
     @Override
     public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
-        Deadline deadline = Deadline.after(timeout);
-        return checkedIfEmpty(store.get(key, timeout), deadline);
+        return checkedIfEmpty(left -> store.get(key, left), timeout);
     }
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
-        Deadline deadline = Deadline.after(timeout);
-        return checkedIfEmpty(store.get(key, offset, length, timeout), deadline);
+        return checkedIfEmpty(left -> store.get(key, offset, length, left), timeout);
     }
 
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
         Deadline deadline = Deadline.after(transfers.allowed(key, timeout));
         try {
-            boolean found = store.download(key, target, deadline.left());
-            if (!found) {
-                check(deadline.left());
-            }
-            return found;
+            Read<Boolean, IOException> read = left -> store.download(key, target, left);
+            return read.within(deadline.left()) || confirmed(false, found -> !found, read, deadline);
         } catch (ArchiveAwayException e) {
             throw noted(e, key, deadline);
         }
@@ -137,18 +142,15 @@ public final class Archive implements ObjectStore {
     @Override
     public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
         Deadline deadline = Deadline.after(timeout);
-        Optional<StoredObject> found = store.stat(key, timeout);
-        check(deadline.left());
-        return found;
+        return confirmed(store.stat(key, timeout), Optional::isEmpty, left -> store.stat(key, left), deadline);
     }
 
     @Override
     public List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
             throws ArchiveAwayException {
         Deadline deadline = Deadline.after(timeout);
-        List<StoredObject> page = store.list(prefix, afterKey, limit, timeout);
-        check(deadline.left());
-        return page;
+        Read<List<StoredObject>, ArchiveAwayException> read = left -> store.list(prefix, afterKey, limit, left);
+        return confirmed(read.within(timeout), List::isEmpty, read, deadline);
     }
 
     @Override
@@ -185,11 +187,29 @@ public final class Archive implements ObjectStore {
         return deadline.left();
     }
 
-    private <T> Optional<T> checkedIfEmpty(Optional<T> result, Deadline deadline) throws ArchiveAwayException {
-        if (result.isEmpty()) {
+    private <T> Optional<T> checkedIfEmpty(Read<Optional<T>, ArchiveAwayException> read, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        Optional<T> result = read.within(timeout);
+        return result.isPresent() ? result : confirmed(result, Optional::isEmpty, read, deadline);
+    }
+
+    /** A folder may have come back between a miss and the marker, so there a miss counts only with the marker on both sides of it. */
+    private <T, E extends IOException> T confirmed(T result, Predicate<T> isMiss, Read<T, E> read, Deadline deadline)
+            throws E, ArchiveAwayException {
+        check(deadline.left());
+        if (!store.mayComeAndGo() || !isMiss.test(result)) {
+            return result;
+        }
+        T again = read.within(deadline.left());
+        check(deadline.left());
+        return again;
+    }
+
+    /** If a folder was unmounted after the marker was read, the write went to the bare mount point. */
+    private void confirmWrite(Deadline deadline) throws ArchiveAwayException {
+        if (store.mayComeAndGo()) {
             check(deadline.left());
         }
-        return result;
     }
 
     private ArchiveAwayException unmarked() {

@@ -136,6 +136,11 @@ public final class FolderStore implements ObjectStore {
     }
 
     @Override
+    public boolean mayComeAndGo() {
+        return true;
+    }
+
+    @Override
     public void close() {
         calls.close();
     }

@@ -55,6 +55,11 @@ public interface ObjectStore extends AutoCloseable {
     @Override
     void close();
 
+    /** Whether it may look empty for a while and then whole again, as a folder does around a mount or a rename. */
+    default boolean mayComeAndGo() {
+        return false;
+    }
+
     /** Every page of a listing. The timeout is for each page. */
     default List<StoredObject> listAll(String prefix, Duration timeout) throws ArchiveAwayException {
         List<StoredObject> all = new ArrayList<>();

@@ -1,5 +1,9 @@
 package tipfleet.storage.archive;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Callable;
+import java.util.List;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -66,6 +70,40 @@ class FolderStoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void aMissWhileTheFolderWasAwayDoesNotCountOnceItIsBack() throws Exception {
+        Path root = folder.resolve("archive");
+        Path away = folder.resolve("away");
+        Archive archive = Archives.over(afterEachCall(() -> Files.exists(away) ? Files.move(away, root) : root));
+        archive.put("key", DIGITS, TIMEOUT);
+
+        for (Callable<Boolean> finds : List.<Callable<Boolean>>of(
+                () -> archive.get("key", TIMEOUT).isPresent(),
+                () -> archive.get("key", 1, 1, TIMEOUT).isPresent(),
+                () -> archive.stat("key", TIMEOUT).isPresent(),
+                () -> archive.download("key", folder.resolve("copy"), TIMEOUT),
+                () -> !archive.listAll("k", TIMEOUT).isEmpty())) {
+            Files.move(root, away);
+            assertThat(finds.call()).isTrue();
+        }
+    }
+
+    @Test
+    void aWriteToTheBareMountPointIsNotConfirmed() {
+        Path root = folder.resolve("archive");
+        AtomicBoolean unmounts = new AtomicBoolean();
+        Archive archive = Archives.over(afterEachCall(() -> {
+            if (unmounts.getAndSet(false)) {
+                Files.move(root, folder.resolve("away"));
+                Files.createDirectory(root);
+            }
+            return root;
+        }));
+        unmounts.set(true);
+
+        assertThatThrownBy(() -> archive.put("key", DIGITS, TIMEOUT)).isInstanceOf(ArchiveAwayException.class);
+    }
+
+    @Test
     void draftOfAWriterThatDiedIsNeverListedAndGoesAfterAnHour() throws IOException {
         store.put("first", DIGITS, TIMEOUT);
         Path draft = Files.write(folder.resolve("archive/.drafts/left"), DIGITS);
@@ -75,5 +113,14 @@ class FolderStoreTest extends ObjectStoreContract {
         store.put("second", DIGITS, TIMEOUT);
 
         assertThat(draft).doesNotExist();
+    }
+
+    private ObjectStore afterEachCall(Callable<?> action) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(store, arguments);
+                    action.call();
+                    return result;
+                });
     }
 }
