@@ -1,5 +1,6 @@
 package tipfleet.protocol.replica;
 
+import tipfleet.protocol.chain.Registered;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ public final class FolderProof {
     public Finding judge(Chain granted) {
         learn(granted.recentSettled());
         OptionalLong shared = GenerationStart.sharedEntries(own, granted);
-        if (Math.min(shared.orElse(sealed), granted.settledCount()) < sealed) {
+        if (Math.min(shared.orElse(mayHaveMissedARestore(granted) ? 0 : sealed), granted.settledCount()) < sealed) {
             return new Differs(0);
         }
         long common = trustsLineage ? shared.orElse(0) : 0;
@@ -95,5 +96,17 @@ public final class FolderProof {
             }
         }
         return end == applied ? new Proved() : new Differs(end);
+    }
+
+    /**
+     * Release 0.5.0 founded generations without a lineage. One that lost nothing is told by a block which both chains still have
+     * from the same registration, since a block that is posted again gets a new order.
+     */
+    private boolean mayHaveMissedARestore(Chain granted) {
+        return own.version() != 0
+                && own.blocks().stream().noneMatch(ours -> {
+                    Registered theirs = granted.find(ours.hash());
+                    return theirs != null && ours.order() != 0 && theirs.order() == ours.order();
+                });
     }
 }

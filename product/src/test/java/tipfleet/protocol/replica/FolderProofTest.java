@@ -82,6 +82,22 @@ class FolderProofTest {
     }
 
     @Test
+    void aSealedFolderThatPredatesARestoreByRelease050HasNothingSound() {
+        History folder = backup.grow(4, 0).grow(1, 666).grow(100, 0);
+        History fleet = backup.inGenerationOf050(2).grow(105, 0);
+        assertThat(fleet.log).endsWith(folder.log.getLast());
+
+        assertThat(judge(folder.proof(64), fleet)).isEqualTo(new FolderProof.Differs(0));
+    }
+
+    @Test
+    void aPowerCutInTheMiddleOfAnUpgradeCostsNoFolder() {
+        History folder = backup.grow(100, 0);
+
+        assertThat(judge(folder.proof(64), folder.inGenerationOf050(2))).isEqualTo(new FolderProof.Proved());
+    }
+
+    @Test
     void aSealedFolderThatIsOlderThanTheWholeLineageHasNothingSound() {
         History fleet = backup;
         for (int generation = 2; generation < 100; generation++) {
@@ -101,6 +117,11 @@ class FolderProofTest {
     private record History(Chain chain, List<Settled> log) {
         History inGeneration(int generation) {
             return new History(chain.inGeneration(generation), log);
+        }
+
+        History inGenerationOf050(int generation) {
+            Chain next = chain.inGeneration(generation);
+            return new History(new Chain(next.version(), next.root(), next.blocks(), next.staged(), next.tip(), next.lastFork(), next.settledCount(), next.recentSettled()), log);
         }
 
         History grow(int blocks, long content) {
