@@ -62,6 +62,7 @@ final class BlockCache implements SealedBlocks {
                 }
             } finally {
                 if (!sealed.get().equals(before)) {
+                    files.syncDeletions();
                     sealed.store(sealed.get());
                 }
             }

@@ -34,6 +34,7 @@ final class BlockFiles implements AutoCloseable {
     private final ArchivedBlockBytes.Reads archived;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
+    private final Set<Path> unsyncedFolders = ConcurrentHashMap.newKeySet();
 
     BlockFiles(
             StoreFolder folder,
@@ -180,9 +181,21 @@ final class BlockFiles implements AutoCloseable {
     }
 
     void delete(Hash block) throws IOException {
-        Files.deleteIfExists(folder.block(block));
+        if (Files.deleteIfExists(folder.block(block))) {
+            unsyncedFolders.add(folder.blockFolder(block));
+        }
         open.forget(block);
         damaged.remove(block);
+    }
+
+    /** Call it before durably forgetting deleted blocks, or a power cut could bring back files that nothing would ever delete. */
+    void syncDeletions() throws IOException {
+        synchronized (unsyncedFolders) {
+            for (Path subfolder : unsyncedFolders) {
+                unsyncedFolders.remove(subfolder);
+                DurableFiles.sync(DurableFiles.createDirectories(subfolder));
+            }
+        }
     }
 
     /** Checks a whole file against its digest, and records any damage. */

@@ -135,6 +135,7 @@ final class Settler {
             }
             files.unmark(entry.block());
         }
+        files.syncDeletions();
         files.syncMarkers();
     }
 

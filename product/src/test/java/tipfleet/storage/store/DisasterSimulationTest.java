@@ -13,9 +13,10 @@ class DisasterSimulationTest {
     @TempDir
     Path folder;
 
+    /** The second has found a defect. */
     static LongStream seeds() {
         Long first = Long.getLong("disaster.seed");
-        return first == null ? LongStream.of(1, 2) : LongStream.range(first, first + Long.getLong("disaster.seeds", 1));
+        return first == null ? LongStream.of(2, 45) : LongStream.range(first, first + Long.getLong("disaster.seeds", 1));
     }
 
     @ParameterizedTest

@@ -154,6 +154,23 @@ class RoomTest {
     }
 
     @Test
+    void noBlockFileThatWasLetGoComesBackAfterAPowerCut() throws IOException {
+        try (StoreFleet bare = new StoreFleet(data, 2, 1, SharedHistoryTest.BARE)) {
+            bare.grow(20);
+            bare.rest();
+            List<Path> gone = bare.log.stream()
+                    .map(entry -> bare.stores.get("replica-0").path(entry.block().hash()).toFile().toPath())
+                    .filter(Files::notExists)
+                    .toList();
+            bare.stop("replica-0");
+
+            bare.disk("replica-0").crash();
+
+            assertThat(gone).isNotEmpty().allMatch(Files::notExists);
+        }
+    }
+
+    @Test
     void anAbandonedTipThatHasYetToArriveIsNotCalledDamaged() throws IOException {
         PrintStream standardError = System.err;
         ByteArrayOutputStream log = new ByteArrayOutputStream();
