@@ -64,7 +64,8 @@ public final class FaultSchedule {
     public FaultSchedule withDisasters(long seed) {
         Random random = new Random(~seed);
         List<Episode> disasters = new ArrayList<>(builtIn("disasters.txt"));
-        List<Step> overlays = overlays().stream().filter(step -> !step.hitsArchive()).toList();
+        List<Step> overlays =
+                overlays().stream().filter(step -> !step.hitsArchive()).toList();
         List<Episode> mixed = new ArrayList<>();
         for (int i = 0; i < episodes.size(); i++) {
             if (i % disasters.size() == 0) {

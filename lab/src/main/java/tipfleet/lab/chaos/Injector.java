@@ -1,6 +1,5 @@
 package tipfleet.lab.chaos;
 
-import tipfleet.runtime.control.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.record.FaultKind;
 import tipfleet.lab.record.FaultLogWriter;
+import tipfleet.runtime.control.Role;
 
 /** Does one step to its nodes: makes the fault, logs it, waits, and heals them. */
 final class Injector {
@@ -70,7 +70,8 @@ final class Injector {
         Thread.sleep(step.lasts());
         if (step.kind().endsProcess()) {
             restartInAnyOrder(nodes, random);
-            if (step.kind() == FaultKind.WIPE && nodes.containsAll(testbed.fleet().nodes(Role.COORDINATOR))) {
+            if (step.kind() == FaultKind.WIPE
+                    && nodes.containsAll(testbed.fleet().nodes(Role.COORDINATOR))) {
                 restore();
             }
         } else {
@@ -86,7 +87,10 @@ final class Injector {
     private void restore() throws IOException, InterruptedException {
         for (long deadline = System.nanoTime() + RESTORE_PATIENCE.toNanos(); ; Thread.sleep(Duration.ofSeconds(1))) {
             try {
-                LOG.info("{}", Tools.tipfleet("restore", "--dir", testbed.fleet().settings().directory()));
+                LOG.info(
+                        "{}",
+                        Tools.tipfleet(
+                                "restore", "--dir", testbed.fleet().settings().directory()));
                 return;
             } catch (IOException e) {
                 if (System.nanoTime() - deadline > 0) {

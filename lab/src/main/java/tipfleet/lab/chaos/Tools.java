@@ -1,12 +1,12 @@
 package tipfleet.lab.chaos;
 
-import tipfleet.lab.fleet.Installation;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import tipfleet.lab.fleet.Installation;
 import tipfleet.runtime.os.SetupException;
 
 /** Runs the system's own tools, which know better than we do how to mount, copy and filter. */
@@ -20,7 +20,8 @@ final class Tools {
 
     /** Runs one of the operator's commands. */
     static String tipfleet(String subcommand, Object... arguments) throws IOException, InterruptedException {
-        return run(Stream.concat(Installation.command("tool", subcommand).stream(), Arrays.stream(arguments)).toArray());
+        return run(Stream.concat(Installation.command("tool", subcommand).stream(), Arrays.stream(arguments))
+                .toArray());
     }
 
     static String feed(String input, Object... command) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package tipfleet.protocol.replica;
 
-import tipfleet.protocol.chain.Registered;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 
 /**

@@ -1,6 +1,5 @@
 package tipfleet.storage.archive;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -187,7 +187,8 @@ public final class Archive implements ObjectStore {
         return deadline.left();
     }
 
-    private <T> Optional<T> checkedIfEmpty(Read<Optional<T>, ArchiveAwayException> read, Duration timeout) throws ArchiveAwayException {
+    private <T> Optional<T> checkedIfEmpty(Read<Optional<T>, ArchiveAwayException> read, Duration timeout)
+            throws ArchiveAwayException {
         Deadline deadline = Deadline.after(timeout);
         Optional<T> result = read.within(timeout);
         return result.isPresent() ? result : confirmed(result, Optional::isEmpty, read, deadline);

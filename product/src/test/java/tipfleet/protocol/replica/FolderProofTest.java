@@ -121,7 +121,17 @@ class FolderProofTest {
 
         History inGenerationOf050(int generation) {
             Chain next = chain.inGeneration(generation);
-            return new History(new Chain(next.version(), next.root(), next.blocks(), next.staged(), next.tip(), next.lastFork(), next.settledCount(), next.recentSettled()), log);
+            return new History(
+                    new Chain(
+                            next.version(),
+                            next.root(),
+                            next.blocks(),
+                            next.staged(),
+                            next.tip(),
+                            next.lastFork(),
+                            next.settledCount(),
+                            next.recentSettled()),
+                    log);
         }
 
         History grow(int blocks, long content) {

@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.runtime.os.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,11 +15,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.replica.FolderProof;
+import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
@@ -163,7 +163,8 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
 
     private void restore() throws IOException {
         Chain lost = fleet.granted();
-        List<Block> later = List.copyOf(fleet.chain.subList(backup.ledger().chain().size(), fleet.chain.size()));
+        List<Block> later =
+                List.copyOf(fleet.chain.subList(backup.ledger().chain().size(), fleet.chain.size()));
         Map<String, byte[]> objects = new HashMap<>(backup.objects());
         if (random.nextBoolean()) {
             Map<String, byte[]> unfinished = objects();
@@ -193,8 +194,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         fleet.rest();
         Set<String> held = heldByReplicas();
         Map<String, byte[]> objects = objects();
-        objects.keySet()
-                .removeIf(key -> held.contains(key) || !(key.startsWith(ArchiveKeys.BLOCKS) || isHeaders(key)));
+        objects.keySet().removeIf(key -> held.contains(key) || !(key.startsWith(ArchiveKeys.BLOCKS) || isHeaders(key)));
         objects.putAll(backup.objects());
         long sealed = sealedCount();
         replaceArchive(objects);
@@ -219,7 +219,8 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
                     held.add(key(entry.block()));
                 }
             }
-            for (Path part : StoreFolder.list(StoreFolder.in(fleet.data(replica.getKey())).runs())) {
+            for (Path part : StoreFolder.list(
+                    StoreFolder.in(fleet.data(replica.getKey())).runs())) {
                 String[] name = part.getFileName().toString().split("\\.", -1);
                 held.add("runs/1/%s/%08x".formatted(name[0], Integer.parseInt(name[1])));
             }
@@ -229,7 +230,8 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
 
     private void damage() throws IOException {
         List<String> keys = fleet.bucket.keys().stream()
-                .filter(key -> (key.startsWith(ArchiveKeys.RUNS) && !isHeaders(key)) || key.startsWith(ArchiveKeys.MEMBERS))
+                .filter(key ->
+                        (key.startsWith(ArchiveKeys.RUNS) && !isHeaders(key)) || key.startsWith(ArchiveKeys.MEMBERS))
                 .filter(key -> !undamaged.containsKey(key))
                 .toList();
         if (!keys.isEmpty()) {

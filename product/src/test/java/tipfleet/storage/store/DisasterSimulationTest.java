@@ -16,7 +16,9 @@ class DisasterSimulationTest {
     /** The second has found a defect. */
     static LongStream seeds() {
         Long first = Long.getLong("disaster.seed");
-        return first == null ? LongStream.of(2, 45) : LongStream.range(first, first + Long.getLong("disaster.seeds", 1));
+        return first == null
+                ? LongStream.of(2, 45)
+                : LongStream.range(first, first + Long.getLong("disaster.seeds", 1));
     }
 
     @ParameterizedTest

@@ -159,7 +159,11 @@ class RoomTest {
             bare.grow(20);
             bare.rest();
             List<Path> gone = bare.log.stream()
-                    .map(entry -> bare.stores.get("replica-0").path(entry.block().hash()).toFile().toPath())
+                    .map(entry -> bare.stores
+                            .get("replica-0")
+                            .path(entry.block().hash())
+                            .toFile()
+                            .toPath())
                     .filter(Files::notExists)
                     .toList();
             bare.stop("replica-0");

@@ -1,19 +1,18 @@
 package tipfleet.storage.store;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import tipfleet.protocol.chain.Chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
@@ -181,7 +181,17 @@ final class StoreFleet implements AutoCloseable {
     /** As much of the coordinator's chain as a store's history depends on. It remembers the whole log. */
     Chain granted() {
         return new Chain(
-                founded.version(), null, List.of(), List.of(), null, 0, log.size(), List.copyOf(log), List.of(), founded.lineage());
+                founded.version(),
+                null,
+                List.of(),
+                List.of(),
+                null,
+                0,
+                log.size(),
+                List.copyOf(log),
+                List.of(),
+                founded.lineage(),
+                List.of());
     }
 
     Ledger ledger() {
