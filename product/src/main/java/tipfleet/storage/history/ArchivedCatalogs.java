@@ -51,7 +51,7 @@ public final class ArchivedCatalogs {
     private volatile @Nullable Long askedNanos;
 
     public ArchivedCatalogs(ObjectStore archive) {
-        this(archive, new FleetStanding(archive));
+        this(archive, new FleetStanding(archive, _ -> false));
     }
 
     ArchivedCatalogs(ObjectStore archive, FleetStanding standing) {
@@ -134,12 +134,14 @@ public final class ArchivedCatalogs {
             throw new ArchiveAwayException(present.toString());
         }
         standing.requireRightToPublish();
+        deleteDisowned();
         put(newest().join(catalog));
     }
 
     /** Ends a shortfall that has been made good. */
     void publishAgain(Shortfall mended) throws IOException {
         standing.requireRightToPublish();
+        deleteDisowned();
         put(mended.known().join(mended.archived()));
         learn(read());
     }
@@ -162,7 +164,7 @@ public final class ArchivedCatalogs {
     void collect() throws IOException {
         List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
         if (all.size() > KEPT) {
-            publish(join(read(all, Map.of(), () -> TIMEOUT).values()));
+            publish(joinOwn(read(all, Map.of(), () -> TIMEOUT)));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
                 archive.delete(old.key(), TIMEOUT);
             }
@@ -240,11 +242,16 @@ public final class ArchivedCatalogs {
         List<StoredObject> listed = archive.list(PREFIX, null, KEPT, timeout.get());
         Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
         lastRead = sound;
-        Catalog archived = join(sound.values());
+        Catalog archived = joinOwn(sound);
         Shortfall found = Shortfall.of(
                 known,
                 archived,
-                listed.isEmpty() ? 0 : settledCount(listed.getFirst().key()));
+                listed.stream()
+                        .map(StoredObject::key)
+                        .filter(key -> !standing.disowns(sound.getOrDefault(key, Catalog.EMPTY)))
+                        .mapToLong(ArchivedCatalogs::settledCount)
+                        .findFirst()
+                        .orElse(0));
         note(found);
         if (sound.isEmpty() && !listed.isEmpty() && known.top() == null) {
             throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
@@ -273,6 +280,23 @@ public final class ArchivedCatalogs {
             }
         }
         return sound;
+    }
+
+    /** A backup that is put back may be of a history that a restore has ended. */
+    private Catalog joinOwn(Map<String, Catalog> catalogs) {
+        return join(catalogs.values().stream()
+                .filter(each -> !standing.disowns(each))
+                .toList());
+    }
+
+    /** A replica with an empty folder could not tell them from the fleet's. */
+    private void deleteDisowned() throws IOException {
+        for (Map.Entry<String, Catalog> listed : lastRead.entrySet()) {
+            if (standing.disowns(listed.getValue())) {
+                LOG.error("deleting {}, which is of a history that the fleet has left", listed.getKey());
+                archive.delete(listed.getKey(), TIMEOUT);
+            }
+        }
     }
 
     private static Catalog join(Collection<Catalog> catalogs) {

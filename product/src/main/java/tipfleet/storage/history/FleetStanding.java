@@ -3,11 +3,14 @@ package tipfleet.storage.history;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.RecoveryKeys;
+import tipfleet.storage.run.Catalog;
 
 /**
  * What history's work must know of the coordinator. A replica that is cut off may be of a history that a restore has ended, and it
@@ -20,9 +23,11 @@ public final class FleetStanding {
     private record Heard(int generation, long settledCount, boolean hasLineage, BooleanSupplier leased) {}
 
     private final ObjectStore archive;
+    private final Predicate<Settled> contradicts;
     private volatile Heard heard = new Heard(Integer.MAX_VALUE, Long.MAX_VALUE, true, () -> true);
 
-    FleetStanding(ObjectStore archive) {
+    FleetStanding(ObjectStore archive, Predicate<Settled> contradicts) {
+        this.contradicts = contradicts;
         this.archive = archive;
     }
 
@@ -46,6 +51,11 @@ public final class FleetStanding {
     /** Whether the chain has so many entries. Nothing would tell this replica if a restore took later ones back. */
     boolean hasSettled(long count) {
         return count <= heard.settledCount();
+    }
+
+    /** Whether the catalog ends with an entry that this replica knows to be of another history. */
+    boolean disowns(Catalog catalog) {
+        return catalog.top() != null && contradicts.test(catalog.top());
     }
 
     /** The lease covers a restore that has written no record yet, and the record covers old coordinators that run on. */

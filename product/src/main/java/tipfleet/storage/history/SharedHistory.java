@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
@@ -29,6 +30,7 @@ public final class SharedHistory implements AutoCloseable {
      * What history needs of the rest of a store.
      *
      * @param catalog the catalog that the store has adopted
+     * @param contradicts whether the store has another entry in that one's place
      * @param readTurns for the reads that queries make in the archive, of runs and of block files alike
      */
     public record Host(
@@ -37,6 +39,7 @@ public final class SharedHistory implements AutoCloseable {
             Path staging,
             DiskBudget budget,
             Supplier<Catalog> catalog,
+            Predicate<Settled> contradicts,
             WindowBlocks window,
             SealedBlocks sealed,
             ArchiveTurns readTurns) {}
@@ -70,7 +73,7 @@ public final class SharedHistory implements AutoCloseable {
         this.timing = timing;
         local = new LocalRuns(host.runsFolder(), host.openParts());
         ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads, host.readTurns());
-        standing = new FleetStanding(archive);
+        standing = new FleetStanding(archive, host.contradicts());
         catalogs = new ArchivedCatalogs(archive, standing);
         catalogs.learn(catalog.get());
         retention = new Retention(local, host.budget(), host.sealed(), catalogs, catalog, this::duties, timing);

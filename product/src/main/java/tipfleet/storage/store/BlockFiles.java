@@ -191,7 +191,7 @@ final class BlockFiles implements AutoCloseable {
     /** Call it before durably forgetting deleted blocks, or a power cut could bring back files that nothing would ever delete. */
     void syncDeletions() throws IOException {
         synchronized (unsyncedFolders) {
-            for (Path subfolder : unsyncedFolders) {
+            for (Path subfolder : List.copyOf(unsyncedFolders)) {
                 unsyncedFolders.remove(subfolder);
                 DurableFiles.sync(DurableFiles.createDirectories(subfolder));
             }

@@ -90,6 +90,7 @@ public final class BlockStore implements AutoCloseable {
                 folder.staging(),
                 budget,
                 () -> sealedFile.get().catalog(),
+                this::contradicts,
                 uploader,
                 cache,
                 readTurns);
@@ -389,6 +390,20 @@ public final class BlockStore implements AutoCloseable {
             return entry == null || entry.abandoned() || !files.isStored(entry.block()) ? null : entry.block();
         } catch (NotCoveredException e) {
             return null;
+        }
+    }
+
+    /** Whether this disk shows that a final block's entry is not in the fleet's log. */
+    private boolean contradicts(Settled entry) {
+        Window window = keeper.window();
+        if (entry.sequence() >= window.catalog().settledCount()) {
+            return window.settledFrom(entry.sequence()).stream().limit(1).anyMatch(ours -> !ours.equals(entry));
+        }
+        try {
+            return entry.block().height() > window.catalog().topHeight()
+                    || !entry.equals(sealed.entryAt(entry.block().height()));
+        } catch (NotCoveredException e) {
+            return false;
         }
     }
 

@@ -64,7 +64,7 @@ final class SealedHistory {
         int slot = (int) (height & (CACHED_RECORDS - 1));
         BlockInfo block = byHeight.get(slot);
         if (block == null || block.height() != height) {
-            Settled entry = record(first(RunKind.BLOCKS, RunKey.ofHeight(shards(), height), height, height));
+            Settled entry = entryAt(height);
             if (entry == null) {
                 throw new IllegalStateException("the runs have no block at the sealed height " + height);
             }
@@ -72,6 +72,12 @@ final class SealedHistory {
             byHeight.set(slot, block);
         }
         return block;
+    }
+
+    /** The entry of the final block at a height that is sealed. */
+    @Nullable
+    Settled entryAt(long height) {
+        return record(first(RunKind.BLOCKS, RunKey.ofHeight(shards(), height), height, height));
     }
 
     /** A final or abandoned block's entry. */

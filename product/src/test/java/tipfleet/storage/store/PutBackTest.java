@@ -35,6 +35,7 @@ import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
+import tipfleet.testing.KnownIssue;
 
 /** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
 class PutBackTest {
@@ -45,6 +46,7 @@ class PutBackTest {
     Path folder;
 
     private StoreFleet fleet;
+    private StoreFleet.Ledger backedUp;
     private final Map<String, byte[]> backup = new HashMap<>();
 
     @BeforeEach
@@ -53,6 +55,7 @@ class PutBackTest {
         fleet.grow(14);
         fleet.rest();
         backUp();
+        backedUp = fleet.ledger();
         fleet.grow(20);
         fleet.rest();
     }
@@ -267,6 +270,29 @@ class PutBackTest {
     }
 
     @Test
+    void aBackupOfALostHistoryThatIsPutBackLendsRunningReplicasNoRun() throws IOException {
+        putBackALostHistory();
+        fleet.rest();
+
+        for (String id : fleet.stores.keySet()) {
+            assertThat(fleet.refusals(id)).isZero();
+        }
+        assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    @Test
+    void aBackupOfALostHistoryThatIsPutBackMisleadsNoNewReplica() throws IOException {
+        putBackALostHistory();
+
+        try (BlockStore fresh = Stores.open(folder.resolve("new"), Stores.TINY, fleet.archive, () -> {})) {
+            fresh.upkeep().allowSkip(fleet.log.size());
+            Stores.work(fresh);
+
+            KnownIssue.shows(() -> assertThat(fresh.comparableEntries()).isSubsetOf(fleet.log));
+        }
+    }
+
+    @Test
     void blocksThatTheArchiveLosesInTheMiddleOfASealingAreUploadedAgain() throws IOException {
         fleet.stop("replica-1");
         AtomicBoolean leased = new AtomicBoolean();
@@ -343,9 +369,31 @@ class PutBackTest {
         }
     }
 
+    /** The fleet is restored to the older backup and takes other blocks. Then a later backup of its first life is put back. */
+    private void putBackALostHistory() throws IOException {
+        Map<String, byte[]> older = Map.copyOf(backup);
+        backUp();
+        Map<String, byte[]> ofLostHistory = Map.copyOf(backup);
+        List.copyOf(fleet.stores.keySet()).forEach(fleet::stop);
+        putBack(older);
+        fleet.goBackTo(backedUp);
+        for (String id : List.of(ID, "replica-1")) {
+            Folders.delete(fleet.data(id));
+            fleet.start(id);
+        }
+        fleet.grow(26);
+        fleet.rest();
+
+        putBack(ofLostHistory);
+    }
+
     private void putBack() throws IOException {
+        putBack(backup);
+    }
+
+    private void putBack(Map<String, byte[]> objects) throws IOException {
         fleet.bucket.wipe();
-        for (Map.Entry<String, byte[]> object : backup.entrySet()) {
+        for (Map.Entry<String, byte[]> object : objects.entrySet()) {
             fleet.bucket.put(object.getKey(), object.getValue(), Archives.TIMEOUT);
         }
     }
