@@ -6,6 +6,9 @@ Found by a model that tested the coordinator's fixes. All three disks went back 
 
 **Fix.** It tries the listing once before it goes on without the archive, and takes the record into account. It still needs every node, since no claim is stored.
 
+**Two gaps in that fix,** which a model that tested it found by reading. If only the founder's peers could read such an archive, the record was still missed; they now send it with their second answer. And the founder did not ask whether
+the archive had sealed past its seed; it now does, if it can read it.
+
 **Cost.** One more failed call when the archive is away.
 
-**Test.** `RecoveryTest.theRecordInAnArchiveThatTakesNoWritesMakesUpForOldDisks`.
+**Test.** `RecoveryTest.theRecordInAnArchiveThatTakesNoWritesMakesUpForOldDisks`, and the two after it.

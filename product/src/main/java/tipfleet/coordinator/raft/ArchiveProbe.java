@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -14,6 +15,7 @@ final class ArchiveProbe {
 
     private final MemberContext member;
     private long failedUntilNanos = Long.MIN_VALUE;
+    private @Nullable Checkpoint record;
     private boolean busy;
     private boolean tried;
     private boolean succeeded;
@@ -31,9 +33,27 @@ final class ArchiveProbe {
         if (member.peers().recent(member.nanos()).values().stream().allMatch(peer -> peer.archiveTrouble() == null)) {
             tried = false;
             succeeded = false;
+            record = null;
             return;
         }
         busy = true;
+        ArchiveCall.then(
+                member.host().archive().newestSoundRecord(),
+                member.host().logThread(),
+                found -> {
+                    record = found.orElse(null);
+                    tryWriting(have);
+                },
+                _ -> ended(false));
+    }
+
+    /** The newest record that a try has read since a peer began to have trouble. */
+    @Nullable
+    Checkpoint record() {
+        return record;
+    }
+
+    private void tryWriting(LogPosition have) {
         RecoveryArchive archive = member.host().archive();
         TaskThread thread = member.host().logThread();
         ArchiveCall.then(

@@ -87,6 +87,9 @@ final class Founding {
     private @Nullable Progress admission;
     private @Nullable String archiveTrouble;
     private boolean looked;
+    private boolean hasRead;
+    private boolean askedToAdmit;
+    private @Nullable Progress unclaimed;
     private long advancedAtNanos;
     private long aloneWithoutArchiveSinceNanos;
 
@@ -132,6 +135,7 @@ final class Founding {
         boolean repeated = stopped.again() || (before != null && before.repeated());
         answers.put(peer, new Answer(startNumber, stopped.nonce(), repeated));
         candidates.addLog(peer, stopped.state(), stopped.blank());
+        candidates.addRecord(stopped.record());
     }
 
     void offered(ReplicaChain chain) {
@@ -194,7 +198,7 @@ final class Founding {
             return new Outbid(taken);
         }
         if (listing == null) {
-            return mayGoOnWithoutArchive(now) ? seeded(candidates.seed()) : new Pending();
+            return withoutArchive(now);
         }
         if (candidates.logCount() == 0 && candidates.isEmpty()) {
             return new Abandoned("no node has a log, and the archive has no record");
@@ -235,6 +239,24 @@ final class Founding {
                 LogPosition.seedOf(generation.number()),
                 member.states().restored(seed.checkpoint().state(), generation.id()));
         return new Offer(marked, member.states().restores(marked.state()), seed.source());
+    }
+
+    /** An archive that takes no claim, or whose newest record is damaged, may still object to the seed. */
+    private Progress withoutArchive(long now) {
+        if (!askedToAdmit && mayGoOnWithoutArchive(now)) {
+            askedToAdmit = true;
+            Offer seed = candidates.seed();
+            Seeded seeded = seeded(seed);
+            if (!hasRead) {
+                return seeded;
+            }
+            ArchiveCall.then(
+                    archive().admit(seed.checkpoint(), new Founder(false, List.of())),
+                    member.host().logThread(),
+                    objection -> unclaimed = objection.<Progress>map(Abandoned::new).orElse(seeded),
+                    _ -> unclaimed = seeded);
+        }
+        return unclaimed == null ? new Pending() : unclaimed;
     }
 
     private boolean mayGoOnWithoutArchive(long now) {
@@ -288,6 +310,7 @@ final class Founding {
 
     private void looked(Optional<Checkpoint> record) {
         looked = true;
+        hasRead = true;
         record.ifPresent(candidates::addRecord);
         archiveReplied(archiveTrouble);
     }

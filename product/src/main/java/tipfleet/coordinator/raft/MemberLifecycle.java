@@ -344,7 +344,7 @@ final class MemberLifecycle {
 
     private Recovery newRecovery() {
         return new Recovery(
-                member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe::succeeded, this::advance);
+                member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe, this::advance);
     }
 
     private DurableLog openLog() throws IOException {

@@ -48,13 +48,15 @@ public sealed interface PeerMessage {
      *
      * @param blank the sender's log was missing or damaged
      * @param state null unless it is after the position in the claim
+     * @param record when asked again, the newest that the sender could read in an archive which it cannot write to
      */
     record Stopped(
             Generation generation,
             boolean again,
             long nonce,
             boolean blank,
-            @Nullable Checkpoint state) implements PeerMessage {}
+            @Nullable Checkpoint state,
+            @Nullable Checkpoint record) implements PeerMessage {}
 
     /** Admits to a new generation the member that answered its claim with this nonce. */
     record Seed(Generation generation, long nonce, Checkpoint checkpoint) implements PeerMessage {}

@@ -43,7 +43,7 @@ final class Recovery {
     private final DurableLog log;
     private final ClaimTimer timer;
     private final BooleanSupplier restoring;
-    private final BooleanSupplier reachesArchive;
+    private final ArchiveProbe archiveProbe;
     private final Runnable onArchiveReply;
     private long nonce;
     private Rejoin rejoin;
@@ -64,9 +64,9 @@ final class Recovery {
             MemberContext member,
             DurableLog log,
             BooleanSupplier restoring,
-            BooleanSupplier reachesArchive,
+            ArchiveProbe archiveProbe,
             Runnable onArchiveReply) {
-        this.reachesArchive = reachesArchive;
+        this.archiveProbe = archiveProbe;
         this.member = member;
         this.log = log;
         this.onArchiveReply = onArchiveReply;
@@ -101,7 +101,7 @@ final class Recovery {
     void tick() throws IOException {
         if (founding != null) {
             founding.ask();
-        } else if (timer.isDue(heard(), maySeed(), reachesArchive.getAsBoolean(), syncNanos(), member.nanos())) {
+        } else if (timer.isDue(heard(), maySeed(), archiveProbe.succeeded(), syncNanos(), member.nanos())) {
             claim();
         }
         member.sender().broadcast(rejoin.inquiry());
@@ -184,7 +184,7 @@ final class Recovery {
         stopFor(generation);
         LOG.info("claiming generation {}", number);
         founding = new Founding(
-                member, new Stopped(generation, false, nonce, log.isBlank(), null), state(), onArchiveReply);
+                member, new Stopped(generation, false, nonce, log.isBlank(), null, null), state(), onArchiveReply);
         founding.ask();
     }
 
@@ -197,7 +197,8 @@ final class Recovery {
             founderSilentAtNanos = member.nanos() + SlowDisks.stretch(FOUNDER_SILENCE_NANOS, syncNanos());
             timer.holdOffUntil(founderSilentAtNanos);
             Checkpoint state = log.position().isAfter(claim.have()) ? state() : null;
-            member.sender().send(founder, new Stopped(generation, claim.again(), nonce, log.isBlank(), state));
+            Checkpoint record = claim.again() ? archiveProbe.record() : null;
+            member.sender().send(founder, new Stopped(generation, claim.again(), nonce, log.isBlank(), state, record));
         } else if (founding != null
                 && founding.generation().number() == generation.number()
                 && member.group().self().compareTo(founder) < 0) {

@@ -68,6 +68,7 @@ final class TransferPolicy {
         }
         return peer -> own.syncNanos() > SLOW_SYNC_NANOS
                 && peer.slowestSyncNanos() <= own.syncNanos() / QUICKER_BY
+                && (!peer.failedToRecord() || own.archiveTrouble() != null)
                 && reachesEnough(peer, own);
     }
 

@@ -202,6 +202,20 @@ class FoundingTest {
         assertThat(cluster.leader()).isNotEqualTo(cutOff);
     }
 
+    @Test
+    void aLeaderWithASlowDiskDoesNotHandBackToOneThatCannotRecord() {
+        SimulatedMachine quick = cluster.followers().getFirst();
+        quick.crash();
+        quick.loseTheArchive();
+        quick.start();
+        cluster.run(1000);
+        cluster.machines.forEach(machine -> machine.syncNanos = SimulatedCluster.millis(machine.equals(quick) ? 1 : 150));
+
+        cluster.run(30_000);
+
+        assertThat(cluster.history.termsLed).hasSizeLessThanOrEqualTo(3);
+    }
+
     private void restartAll() {
         cluster.machines.forEach(SimulatedMachine::crash);
         cluster.machines.forEach(SimulatedMachine::start);

@@ -437,6 +437,27 @@ class RecoveryTest {
     }
 
     @Test
+    void itDoesSoTooIfOnlyTheFoundersPeersCanReadIt() {
+        SimulatedCluster cluster = restartedOnOldDisks(before -> {
+            before.archive.readOnly = true;
+            before.machines.getFirst().loseTheArchive();
+        });
+
+        cluster.awaitProgress(15_000);
+    }
+
+    @Test
+    void anArchiveThatTakesNoWritesStillObjectsToASeedThatItHasSealedPast() {
+        SimulatedCluster cluster = restartedOnOldDisks(before -> {
+            before.archive.readOnly = true;
+            before.archive.sealedLater = _ -> true;
+        });
+        cluster.run(30_000);
+
+        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
+    }
+
+    @Test
     void aFounderThatLacksTheArchiveWaitsForPeersThatReachItSlowly() {
         SimulatedCluster cluster = restartedOnOldDisks(before -> {
             before.machines.getFirst().loseTheArchive();
