@@ -5,7 +5,7 @@ history's events for the lost one's chain, and ended with status 70.
 
 **Cause.** [The second claim](bug-core3-unclaimed-generation-outranks-fleet.md) had left a founding without the archive with the next number, and not the date.
 
-**Fix.** Every claim is drawn from the date again. If the date is behind the known numbers, the founder leaps ahead by up to 65,535 at random, so that wrong dates hardly bring this back. It leaps only at its first attempt and when it is outbid,
+**Fix.** Every claim is drawn from the date again. If the date is behind the known numbers, the founder leaps ahead by up to 4,095 at random, so that wrong dates hardly bring this back. It leaps only at its first attempt and when it is outbid,
 or a founding that fails for weeks would use the numbers up.
 
 **Test.** `RivalsTest.disksThatGoBackNeverUseAGenerationsNumberAgain`.

@@ -121,7 +121,7 @@ enum PlantedBug {
             "P2",
             RecoveryScenario.class,
             founding("taken >= generation.number()", "false"),
-            new Edit("coordinator.raft.Generation", "WIDEST_LEAP = 1 << 16", "WIDEST_LEAP = 1")),
+            new Edit("coordinator.raft.Generation", "WIDEST_LEAP = 1 << 12", "WIDEST_LEAP = 1")),
     SEEDED_NODE_ANSWERS_POLLS(
             "P2",
             RecoveryScenario.class,

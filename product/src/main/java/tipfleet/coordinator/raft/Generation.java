@@ -22,7 +22,7 @@ public record Generation(int number, long id) {
     /** Founders that collide take numbers a little ahead of the date. Beyond this, the date or some earlier one is wrong. */
     private static final int SECONDS_AHEAD = 60;
 
-    private static final int WIDEST_LEAP = 1 << 16;
+    private static final int WIDEST_LEAP = 1 << 12;
 
     /**
      * A number above the highest that is known, and no lower than the date in seconds. Disks and the archive may have gone back, so

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import tipfleet.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
@@ -68,6 +69,28 @@ class RestoresTest {
         cluster.run(30_000);
 
         assertThat(old).noneMatch(SimulatedMachine::votes);
+    }
+
+    @Test
+    void oldHostsThatFoundOnAnArchiveThatWasPutBackCostTheRestoredFleetNoCommit() {
+        Runnable putArchiveBack = cluster.archive.backUp();
+        restoreOnNewHosts(0);
+        cluster.history.owesNothing = true;
+        CheckingListener leader = cluster.leader().client();
+        leader.quiet = true;
+        cluster.run(200);
+        long committed = leader.state;
+
+        putArchiveBack.run();
+        old.forEach(SimulatedMachine::start);
+        cluster.await("the old hosts run", 5000, a::votes);
+        cluster.run(1000);
+        old.forEach(SimulatedMachine::crash);
+        leader.quiet = false;
+        cluster.run(8000);
+
+        boolean kept = cluster.history.contains(cluster.leader().client().state, committed);
+        KnownIssue.shows(() -> assertThat(kept).isTrue());
     }
 
     @Test
