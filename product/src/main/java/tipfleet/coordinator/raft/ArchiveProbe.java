@@ -1,7 +1,8 @@
 package tipfleet.coordinator.raft;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.jspecify.annotations.Nullable;
 
 /**
  * While a leader or a founder cannot use the archive, finds out whether this member could. It does what a founder does, with

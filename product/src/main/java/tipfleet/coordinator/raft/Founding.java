@@ -253,7 +253,8 @@ final class Founding {
             ArchiveCall.then(
                     archive().admit(seed.checkpoint(), new Founder(false, List.of())),
                     member.host().logThread(),
-                    objection -> unclaimed = objection.<Progress>map(Abandoned::new).orElse(seeded),
+                    objection ->
+                            unclaimed = objection.<Progress>map(Abandoned::new).orElse(seeded),
                     _ -> unclaimed = seeded);
         }
         return unclaimed == null ? new Pending() : unclaimed;

@@ -343,8 +343,7 @@ final class MemberLifecycle {
     }
 
     private Recovery newRecovery() {
-        return new Recovery(
-                member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe, this::advance);
+        return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe, this::advance);
     }
 
     private DurableLog openLog() throws IOException {

@@ -56,7 +56,8 @@ public sealed interface PeerMessage {
             long nonce,
             boolean blank,
             @Nullable Checkpoint state,
-            @Nullable Checkpoint record) implements PeerMessage {}
+            @Nullable Checkpoint record)
+            implements PeerMessage {}
 
     /** Admits to a new generation the member that answered its claim with this nonce. */
     record Seed(Generation generation, long nonce, Checkpoint checkpoint) implements PeerMessage {}

@@ -209,7 +209,8 @@ class FoundingTest {
         quick.loseTheArchive();
         quick.start();
         cluster.run(1000);
-        cluster.machines.forEach(machine -> machine.syncNanos = SimulatedCluster.millis(machine.equals(quick) ? 1 : 150));
+        cluster.machines.forEach(
+                machine -> machine.syncNanos = SimulatedCluster.millis(machine.equals(quick) ? 1 : 150));
 
         cluster.run(30_000);
 

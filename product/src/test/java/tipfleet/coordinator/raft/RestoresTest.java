@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import tipfleet.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
@@ -9,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** Hosts, disks and replicas of a history that a restore has left. */
 class RestoresTest {
@@ -157,6 +157,30 @@ class RestoresTest {
     }
 
     @Test
+    void norDoesItIfDisksWentBackWithTheArchiveSoThatNobodyRestored() {
+        byte[] snapshot = a.disk;
+        cluster.history.owesNothing = true;
+        loseAHistory(true);
+        a.disk = snapshot;
+        b.disk = new byte[0];
+        for (SimulatedMachine machine : List.of(a, b)) {
+            machine.calendarOffsetNanos = -TimeUnit.DAYS.toNanos(1);
+            machine.start();
+        }
+        cluster.awaitProgress(7500);
+        cluster.run(1000);
+        long served = a.client().state;
+
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(7500);
+
+        boolean kept = cluster.history.contains(cluster.leader().client().state, served);
+        KnownIssue.shows(() -> assertThat(kept).isTrue());
+    }
+
+    @Test
     void theStartNumbersOnALostDiskStopNoRestoredNode() {
         restoreABackupOnTwo(-1);
 
@@ -193,14 +217,21 @@ class RestoresTest {
 
     /** The third host stays down with its disk. Returns the chain that a replica had last. */
     private ReplicaChain restoreABackupOnTwo(long dateErrorDays) {
+        ReplicaChain chain = loseAHistory(dateErrorDays != 0);
+        restore(List.of(a, b), dateErrorDays);
+        return chain;
+    }
+
+    /** Founds three generations, stops every host, and puts back a copy of the archive from before. */
+    private ReplicaChain loseAHistory(boolean datesJump) {
         cluster.allowOldDisks();
-        cluster.history.hasRivals = dateErrorDays != 0;
+        cluster.history.hasRivals = datesJump;
         Runnable putArchiveBack = cluster.archive.backUp();
         cluster.run(100);
         for (int founding = 0; founding < 3; founding++) {
             old.forEach(SimulatedMachine::crash);
             // Further than any restore leaps.
-            old.forEach(machine -> machine.calendarOffsetNanos += TimeUnit.HOURS.toNanos(dateErrorDays == 0 ? 0 : 7));
+            old.forEach(machine -> machine.calendarOffsetNanos += TimeUnit.HOURS.toNanos(datesJump ? 7 : 0));
             old.forEach(SimulatedMachine::start);
             cluster.awaitProgress(5000);
         }
@@ -210,7 +241,6 @@ class RestoresTest {
         cluster.run(100);
         putArchiveBack.run();
         cluster.history.forgiveAll();
-        restore(List.of(a, b), dateErrorDays);
         return chain;
     }
 
