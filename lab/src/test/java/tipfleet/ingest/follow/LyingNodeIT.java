@@ -417,6 +417,37 @@ class LyingNodeIT {
     }
 
     @Test
+    void anEditIsPublishedThoughItsBlockIsRevertedAndMinedAgainDuringTheRead() throws Exception {
+        start();
+        anvil.mine();
+        String parent = anvil.headHash();
+        JsonNode baseFee = anvil.call("eth_getBlockByNumber", "pending", false).get("baseFeePerGas");
+        Runnable editAndMine = () -> {
+            anvil.call("anvil_setBalance", ONE.toString(), "0x9");
+            anvil.call("anvil_setNextBlockBaseFeePerGas", baseFee);
+            anvil.call("evm_mine", 2_100_000_000);
+        };
+        JsonNode snapshot = anvil.call("evm_snapshot");
+        editAndMine.run();
+        AtomicBoolean reverted = new AtomicBoolean();
+        proxy.script = (method, params) -> {
+            boolean now = params.at("/2/blockHash").stringValue("").equals(parent) && !reverted.getAndSet(true);
+            if (!now) {
+                return anvil.answer(method, params);
+            }
+            anvil.call("evm_revert", snapshot);
+            JsonNode unedited = anvil.answer(method, params);
+            editAndMine.run();
+            return unedited;
+        };
+
+        Block block = new BranchReader(client, chainId, rules, true).read(Hash.parse(anvil.headHash()));
+
+        assertThat(block.hash()).hasToString(anvil.headHash());
+        assertThat(block.accounts()).contains(new Account(ONE, Amount.of(9), 0));
+    }
+
+    @Test
     void anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert() throws Exception {
         start();
         JsonNode snapshot = anvil.call("evm_snapshot");

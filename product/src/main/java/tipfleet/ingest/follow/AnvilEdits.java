@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
@@ -38,6 +40,22 @@ final class AnvilEdits {
                 .at("/accountProof/0");
         return !Hash.of(Keccak.hash(ReplyFields.parse(root, "proof", Hex::parse)))
                 .equals(node.stateRoot(block));
+    }
+
+    /**
+     * The snapshots that could take a block of that height away. A revert makes the parent's state live again, and the
+     * same block may then be mined once more, so only a snapshot that has been used up shows it.
+     */
+    Set<String> snapshotsBelow(long height) throws InterruptedException {
+        JsonNode metadata = client.call("anvil_metadata");
+        if (metadata.path("latestBlockNumber").longValue(-1) < height) {
+            throw new NodeException("anvil has gone back below block " + height + " while it was being read");
+        }
+        return metadata.path("snapshots")
+                .propertyStream()
+                .filter(snapshot -> snapshot.getValue().path(0).longValue(0) < height)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     Block completed(Block block) throws InterruptedException {

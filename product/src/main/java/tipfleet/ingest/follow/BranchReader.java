@@ -99,7 +99,23 @@ final class BranchReader {
 
     /** Returns the blocks that pass every check. */
     List<Block> readOnce(List<Hash> hashes, List<NodeException> failedChecks) throws InterruptedException {
-        List<ChangedAccounts> traced = traced(checked(hashes, failedChecks), failedChecks);
+        List<CheckedBlock> checked = checked(hashes, failedChecks);
+        if (edits == null || checked.isEmpty()) {
+            return withAccounts(checked, failedChecks);
+        }
+        long height = checked.getLast().summary().height();
+        Set<String> snapshots = edits.snapshotsBelow(height);
+        List<Block> blocks = withAccounts(checked, failedChecks);
+        if (edits.snapshotsBelow(height).containsAll(snapshots)) {
+            return blocks;
+        }
+        failedChecks.add(new NodeException("anvil reverted to a snapshot while block " + height + " was being read"));
+        return List.of();
+    }
+
+    private List<Block> withAccounts(List<CheckedBlock> checked, List<NodeException> failedChecks)
+            throws InterruptedException {
+        List<ChangedAccounts> traced = traced(checked, failedChecks);
         Set<AccountAt> questions = new LinkedHashSet<>();
         traced.forEach(changes -> questions.addAll(changes.questions()));
         Map<AccountAt, Account> answers = node.accounts(questions);
