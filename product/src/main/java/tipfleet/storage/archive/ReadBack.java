@@ -2,6 +2,9 @@ package tipfleet.storage.archive;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import tipfleet.storage.blockfile.DamagedFileException;
 
 /**
@@ -21,6 +24,16 @@ public final class ReadBack {
     }
 
     private ReadBack() {}
+
+    /** Like {@link ObjectStore#get}, but an object that is unreadable has no bytes, which its format then rejects as damage. */
+    public static Optional<byte[]> get(ObjectStore archive, String key, Duration timeout) throws IOException {
+        AtomicReference<Optional<byte[]>> content = new AtomicReference<>(Optional.of(new byte[0]));
+        boolean _ = isSound(archive, timeout, () -> {
+            content.set(archive.get(key, timeout));
+            return true;
+        });
+        return Objects.requireNonNull(content.get());
+    }
 
     /** False if the object is missing, damaged or unreadable. Throws if the archive is away. */
     public static boolean isSound(ObjectStore archive, Duration timeout, Reading reading) throws IOException {

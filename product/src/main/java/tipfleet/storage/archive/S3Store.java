@@ -246,9 +246,10 @@ final class S3Store implements ObjectStore {
             S3Xml error = S3Xml.parse(answer.body());
             reason = (", " + error.field("Code") + ": " + error.field("Message")).replaceAll("\\p{Cntrl}", " ");
         }
-        // MinIO gives SlowDownRead for an object that fails its own checks.
-        boolean busy = answer.status() == TOO_MANY_REQUESTS
-                || (answer.status() == UNAVAILABLE && !reason.startsWith(", SlowDownRead:"));
+        // MinIO gives SlowDownRead for an object that fails its own checks. An answer to HEAD has no body to say so in.
+        boolean damaged = reason.startsWith(", SlowDownRead:")
+                || "SlowDownRead".equals(answer.headers().get("X-Minio-Error-Code"));
+        boolean busy = answer.status() == TOO_MANY_REQUESTS || (answer.status() == UNAVAILABLE && !damaged);
         String message = "HTTP " + answer.status() + reason;
         throw busy ? new ArchiveBusyException(message) : new IOException(message);
     }

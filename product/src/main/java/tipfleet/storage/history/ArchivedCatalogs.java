@@ -9,15 +9,14 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.run.Catalog;
 
@@ -96,9 +95,8 @@ public final class ArchivedCatalogs {
 
     /** Brings {@link #owed} up to date, if the archive answers promptly. */
     void glance() {
-        Deadline deadline = Deadline.after(GLANCE_TIME);
         try {
-            var _ = compare(lastRead, deadline::left);
+            var _ = compare(lastRead, GLANCE_TIME);
         } catch (IOException e) {
             LOG.debug("evicting without the archive's answer: {}", e.getMessage());
         }
@@ -164,7 +162,7 @@ public final class ArchivedCatalogs {
     void collect() throws IOException {
         List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
         if (all.size() > KEPT) {
-            publish(joinOwn(read(all, Map.of(), () -> TIMEOUT)));
+            publish(joinOwn(read(all, Map.of(), TIMEOUT)));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
                 archive.delete(old.key(), TIMEOUT);
             }
@@ -178,7 +176,7 @@ public final class ArchivedCatalogs {
 
     /** The same, of the catalogs that account for so many entries at most. */
     public Catalog readSound(long settledCount) throws IOException {
-        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of(), () -> TIMEOUT).values().stream()
+        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of(), TIMEOUT).values().stream()
                 .filter(each -> each.settledCount() <= settledCount)
                 .toList());
     }
@@ -230,16 +228,16 @@ public final class ArchivedCatalogs {
 
     private Look look(Map<String, Catalog> alreadyRead) throws IOException {
         try {
-            return compare(alreadyRead, () -> TIMEOUT);
+            return compare(alreadyRead, TIMEOUT);
         } finally {
             hasLooked = true;
         }
     }
 
     /** If no catalog can be read, it throws, unless that is a shortfall to be mended. */
-    private Look compare(Map<String, Catalog> alreadyRead, Supplier<Duration> timeout) throws IOException {
+    private Look compare(Map<String, Catalog> alreadyRead, Duration timeout) throws IOException {
         Catalog known = newest;
-        List<StoredObject> listed = archive.list(PREFIX, null, KEPT, timeout.get());
+        List<StoredObject> listed = archive.list(PREFIX, null, KEPT, timeout);
         Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
         lastRead = sound;
         Catalog archived = joinOwn(sound);
@@ -267,14 +265,12 @@ public final class ArchivedCatalogs {
     }
 
     /** The sound ones, by key. */
-    private Map<String, Catalog> read(
-            List<StoredObject> listed, Map<String, Catalog> alreadyRead, Supplier<Duration> timeout)
+    private Map<String, Catalog> read(List<StoredObject> listed, Map<String, Catalog> alreadyRead, Duration timeout)
             throws IOException {
         Map<String, Catalog> sound = new LinkedHashMap<>();
         for (StoredObject object : listed) {
-            Catalog one = alreadyRead.containsKey(object.key())
-                    ? alreadyRead.get(object.key())
-                    : read(object.key(), timeout.get());
+            Catalog one =
+                    alreadyRead.containsKey(object.key()) ? alreadyRead.get(object.key()) : read(object.key(), timeout);
             if (one != null) {
                 sound.put(object.key(), one);
             }
@@ -309,7 +305,7 @@ public final class ArchivedCatalogs {
 
     /** Null if it is damaged, or has been collected since it was listed. */
     private @Nullable Catalog read(String key, Duration timeout) throws IOException {
-        byte[] content = archive.get(key, timeout).orElse(null);
+        byte[] content = ReadBack.get(archive, key, timeout).orElse(null);
         List<byte[]> frames =
                 content == null ? List.of() : ChecksummedFrames.scan(content).payloads();
         if (content != null && frames.size() != 1) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +46,9 @@ final class ArchivedRuns {
      */
     private static final long CHUNK_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+    private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(5);
+    private static final int READS_REPEATED_AT_ONCE = 16;
+
     /** The archive answered, and has no such part. */
     static final class MissingPartException extends ArchiveAwayException {
         private static final long serialVersionUID = 1;
@@ -57,6 +61,8 @@ final class ArchivedRuns {
     /** A piece of a part's header, filter or directory. */
     private record Chunk(Part part, long position) {}
 
+    private record Range(long position, int length) {}
+
     private final ObjectStore archive;
     private final LongAdder reads;
     private final ArchiveTurns readTurns;
@@ -68,6 +74,9 @@ final class ArchivedRuns {
 
     /** Parts that a read has found damaged or missing, until {@link #takeSuspects}. */
     private final Set<Part> suspects = ConcurrentHashMap.newKeySet();
+
+    /** Reads that the archive has answered with an error, which may be an outage or a store's way of reporting damage. */
+    private final Map<Part, Range> failedReads = new ConcurrentHashMap<>();
 
     /** Each ranged read is added to {@code reads}, and those of searches wait for {@code readTurns}. */
     ArchivedRuns(ObjectStore archive, LongAdder reads, ArchiveTurns readTurns) {
@@ -84,7 +93,23 @@ final class ArchivedRuns {
         suspects.add(part);
     }
 
+    /** It may wait for the archive, to repeat some reads that have failed. */
     List<Part> takeSuspects() {
+        try {
+            for (Part part :
+                    failedReads.keySet().stream().limit(READS_REPEATED_AT_ONCE).toList()) {
+                Range range = Objects.requireNonNull(failedReads.remove(part));
+                if (!ReadBack.isSound(
+                        archive,
+                        REPEAT_TIMEOUT,
+                        () -> archive.get(key(part), range.position(), range.length(), REPEAT_TIMEOUT)
+                                .isPresent())) {
+                    suspect(part);
+                }
+            }
+        } catch (IOException outage) {
+            failedReads.clear();
+        }
         List<Part> taken = List.copyOf(suspects);
         taken.forEach(suspects::remove);
         return taken;
@@ -120,12 +145,13 @@ final class ArchivedRuns {
         long size =
                 archive.stat(key(part), TIMEOUT).orElseThrow(() -> lacks(part)).sizeBytes();
         meter.growTo(size);
-        if (!archive.download(key(part), target, Deadline.forTransfer(size, TIMEOUT))) {
-            throw lacks(part);
-        }
         try {
+            if (!archive.download(key(part), target, Deadline.forTransfer(size, TIMEOUT))) {
+                throw lacks(part);
+            }
             new LocalPart(part, target, size).verify(shards);
-        } catch (DamagedFileException e) {
+        } catch (DamagedFileException | ArchiveAwayException e) {
+            // The archive answered a moment ago, so an outage makes suspects of the downloads under way at most.
             suspect(part);
             throw e;
         }
@@ -182,7 +208,12 @@ final class ArchivedRuns {
 
     private byte[] read(Part part, long position, int length, Duration timeout) throws IOException {
         reads.increment();
-        return archive.get(key(part), position, length, timeout).orElseThrow(() -> lacks(part));
+        try {
+            return archive.get(key(part), position, length, timeout).orElseThrow(() -> lacks(part));
+        } catch (ArchiveAwayException e) {
+            failedReads.put(part, new Range(position, length));
+            throw e;
+        }
     }
 
     private ChunkedBytes.Ranges cached(Part part, ChunkedBytes.Ranges ranges) {

@@ -54,6 +54,7 @@ public final class DiskBudget {
         private final boolean isBlock;
         private long bytes;
         private boolean overdrawn;
+        private boolean needsNoTurn;
 
         private Reservation(boolean isBlock) {
             this.isBlock = isBlock;
@@ -63,7 +64,7 @@ public final class DiskBudget {
         public void growTo(long fileBytes) throws DiskFullException {
             long more = onDisk(fileBytes) - bytes;
             if (more > 0) {
-                while (!take(more, isBlock, overdrawn)) {
+                while (!take(more, isBlock, overdrawn || needsNoTurn)) {
                     awaitOverdraft();
                     overdrawn = true;
                 }
@@ -139,6 +140,13 @@ public final class DiskBudget {
 
     public Reservation reserveScratch() {
         return new Reservation(false);
+    }
+
+    /** A rebuild holds three drafts at once, perhaps for hours. So they pass the budget without a turn, and sealing never waits for them. */
+    public Reservation reserveForRebuild() {
+        Reservation room = new Reservation(false);
+        room.needsNoTurn = true;
+        return room;
     }
 
     public long limitBytes() {

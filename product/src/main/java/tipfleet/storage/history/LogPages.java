@@ -16,6 +16,7 @@ import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.run.SettledRecord;
 
@@ -53,7 +54,8 @@ public final class LogPages {
     /** The entries from that one to the end of its page; none if no sound page has it. */
     List<Settled> read(long sequence) throws IOException {
         for (StoredObject object : archive.listAll(prefix(sequence), TIMEOUT)) {
-            List<Settled> page = decode(archive.get(object.key(), TIMEOUT).orElse(new byte[0]));
+            List<Settled> page =
+                    decode(ReadBack.get(archive, object.key(), TIMEOUT).orElse(new byte[0]));
             if (page.isEmpty() || !key(page.getFirst().sequence()).equals(object.key())) {
                 LOG.warn("{} in the archive is damaged", object.key());
             } else if (page.getFirst().sequence() <= sequence) {

@@ -32,10 +32,11 @@ final class PartFiles {
     final class Draft implements AutoCloseable {
         private final Part part;
         private final Path path = staging.resolve("part-" + drafts.incrementAndGet());
-        private final DiskBudget.Reservation room = budget.reserveScratch();
+        private final DiskBudget.Reservation room;
 
-        private Draft(Part part) throws IOException {
+        private Draft(Part part, DiskBudget.Reservation room) throws IOException {
             DurableFiles.createDirectories(staging);
+            this.room = room;
             this.part = part;
         }
 
@@ -89,9 +90,17 @@ final class PartFiles {
     }
 
     Draft write(Part part, Shards shards, DutyCycle pace, Contents contents) throws IOException {
-        Draft draft = new Draft(part);
+        return write(new Draft(part, budget.reserveScratch()), shards, pace, contents);
+    }
+
+    /** The same for a caller that holds other drafts meanwhile. */
+    Draft writeForRebuild(Part part, Shards shards, DutyCycle pace, Contents contents) throws IOException {
+        return write(new Draft(part, budget.reserveForRebuild()), shards, pace, contents);
+    }
+
+    private static Draft write(Draft draft, Shards shards, DutyCycle pace, Contents contents) throws IOException {
         try (FileChannel file = FileChannel.open(draft.path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            contents.writeTo(new PartWriter(part, shards, file, bytes -> {
+            contents.writeTo(new PartWriter(draft.part, shards, file, bytes -> {
                 draft.room.growTo(bytes);
                 pace.pause();
             }));
@@ -104,7 +113,7 @@ final class PartFiles {
 
     /** Fetches a sealed part into the cache. */
     Part download(Part part, Shards shards) throws IOException {
-        try (Draft draft = new Draft(part)) {
+        try (Draft draft = new Draft(part, budget.reserveScratch())) {
             archived.download(part, shards, draft.path, draft.room::growTo);
             counters.downloadedBytes.add(Files.size(draft.path));
             draft.keep();
@@ -115,7 +124,7 @@ final class PartFiles {
     /** Throws if the archive does not answer. */
     boolean isSoundInArchive(Part part, Shards shards) throws IOException {
         return archived.isSound(part, () -> {
-            try (Draft draft = new Draft(part)) {
+            try (Draft draft = new Draft(part, budget.reserveScratch())) {
                 archived.download(part, shards, draft.path, draft.room::growTo);
                 return true;
             }

@@ -87,8 +87,8 @@ final class PartRebuilder {
         List<PartFiles.Draft> cut = new ArrayList<>();
         cutter.cut(
                 piece.partsOverlapping(part),
-                (each, sorted) -> cut.add(
-                        files.write(each, shards, pace, writer -> compaction.write(run.kind(), sorted, writer))));
+                (each, sorted) -> cut.add(files.writeForRebuild(
+                        each, shards, pace, writer -> compaction.write(run.kind(), sorted, writer))));
         return cut.getFirst();
     }
 
@@ -100,7 +100,7 @@ final class PartRebuilder {
                 inputs.add(input.reader(shards, open).scan(part));
             }
             CompactionFilter compaction = new CompactionFilter(policy, null);
-            return files.write(
+            return files.writeForRebuild(
                     part,
                     shards,
                     pace,

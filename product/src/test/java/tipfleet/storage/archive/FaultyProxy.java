@@ -21,7 +21,9 @@ final class FaultyProxy implements AutoCloseable {
         /** Answers an upload as MinIO does when its disk is full. */
         FULL,
         /** Refuses a request for a key with the mark, as a store does that throttles one prefix. */
-        THROTTLE
+        THROTTLE,
+        /** Answers HEAD as MinIO does for an object whose metadata is damaged on most drives. */
+        LOST_METADATA
     }
 
     private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
@@ -74,6 +76,9 @@ final class FaultyProxy implements AutoCloseable {
                     return;
                 } else if (now == Fault.FULL && upload) {
                     refuse(from, "507 Insufficient Storage", FULL_BODY);
+                    return;
+                } else if (now == Fault.LOST_METADATA && upload) {
+                    refuse(from, "503 Service Unavailable\r\nX-Minio-Error-Code: SlowDownRead", "");
                     return;
                 } else if (now == Fault.THROTTLE && upload) {
                     refuse(from, "503 Slow Down", "<Error><Code>SlowDown</Code></Error>");

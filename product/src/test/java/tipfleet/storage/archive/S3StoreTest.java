@@ -134,6 +134,18 @@ class S3StoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void damageThatOnlyAHeaderReportsIsNotTakenForThrottling() throws IOException {
+        Archive archive = Archives.over(store);
+        proxy.fault = Fault.LOST_METADATA;
+
+        assertThat(ReadBack.isSound(
+                        archive,
+                        TIMEOUT,
+                        () -> archive.stat(FaultyProxy.MARK, TIMEOUT).isPresent()))
+                .isFalse();
+    }
+
+    @Test
     void answerThatIsDamagedOrCutOnTheWayIsAway() throws IOException {
         store.put("key", MARKED, TIMEOUT);
         Path copy = folder.resolve("copy");

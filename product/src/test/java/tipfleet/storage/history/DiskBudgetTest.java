@@ -67,6 +67,18 @@ class DiskBudgetTest {
     }
 
     @Test
+    void aRebuildsDraftsAllGetRoomAndKeepNoOtherPartWaiting() throws IOException {
+        pinned.set(71 * MB);
+        for (int draft = 0; draft < 3; draft++) {
+            budget.reserveForRebuild().growTo(30 * MB);
+        }
+
+        budget.reserveScratch().growTo(MB);
+
+        assertThat(budget.usedBytes()).isEqualTo(166 * MB);
+    }
+
+    @Test
     void whileThereIsACacheItGivesWayToALargePartAndNothingPassesTheBudget() throws IOException {
         AtomicLong cached = new AtomicLong();
         budget.count(pinned::get, cached::get);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -180,6 +181,31 @@ class ArchiveDamageTest {
         fleet.round();
 
         assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPartAtWhichAQueryFailsIsMendedOutOfTurn(Damage damage) throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.grow(14);
+        fleet.rest();
+        // The scrub rests for longer than this after a start.
+        fleet.stop(ID);
+        Folders.delete(StoreFolder.in(fleet.data(ID)).runs());
+        fleet.skippedTasks.addAll(List.of("refill", "merge"));
+        fleet.start(ID);
+        String key = fleet.bucket.keys().stream()
+                .filter(each -> each.contains("/TRANSACTIONS-"))
+                .findFirst()
+                .orElseThrow();
+        inflict(damage, key);
+
+        assertThat(fleet.refusals(ID)).isPositive();
+        for (int round = 0; round < 5; round++) {
+            fleet.round();
+        }
+
+        assertThat(fleet.refusals(ID)).isZero();
     }
 
     @Test

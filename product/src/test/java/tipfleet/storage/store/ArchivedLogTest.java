@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.LogPage;
@@ -42,8 +44,9 @@ class ArchivedLogTest {
         }
     }
 
-    @Test
-    void runsStandInForADamagedPage() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsStandInForADamagedPage(boolean unreadable) throws IOException {
         try (StoreFleet fleet = sealedFleet()) {
             new LogPages(fleet.archive).write(fleet.log);
             String page = fleet.archive
@@ -52,6 +55,9 @@ class ArchivedLogTest {
                     .key();
             byte[] content = fleet.archive.get(page, Archives.TIMEOUT).orElseThrow();
             fleet.archive.put(page, Arrays.copyOf(content, content.length - 150), Archives.TIMEOUT);
+            if (unreadable) {
+                fleet.bucket.makeUnreadable(page);
+            }
 
             assertThat(all(new ArchivedLog(fleet.archive, remembering(fleet.log, LogPage.ENTRIES))))
                     .isEqualTo(fleet.log);

@@ -207,6 +207,22 @@ class PutBackTest {
     }
 
     @Test
+    void aCatalogThatTheStoreCannotReadStopsNoSealing() throws IOException {
+        long sealed = fleet.stores.get(ID).usage().sealedHeight();
+        fleet.bucket.makeUnreadable(
+                new ArchivedCatalogs(fleet.archive).list().get(1).key());
+        for (String id : List.copyOf(fleet.stores.keySet())) {
+            fleet.stop(id);
+            fleet.start(id);
+        }
+
+        fleet.grow(6);
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).usage().sealedHeight()).isGreaterThan(sealed);
+    }
+
+    @Test
     void aRewoundStoreForgetsItsLostHistoryAndGivesEveryBlockToTheArchive() throws IOException {
         fleet.stop(ID);
         fleet.stop("replica-1");
