@@ -9,3 +9,5 @@ leaving logs out would be a wrong answer. A fix needs transactions that are stor
 transaction under 60 million gas, as mainnet does, cannot reach the limit. The manual now names it.
 
 **Test.** `LyingNodeIT.aTransactionWithMoreLogsThanTheFleetStoresIsPassed`, which is expected to fail.
+
+A nonce of 2^63 or more, which `anvil_setNonce` can make, is over the format's limit too, and stops the follower likewise. That is `BranchReaderTest.aNonceOfSixtyFourBitsIsPassed`.

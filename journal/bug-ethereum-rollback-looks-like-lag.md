@@ -11,5 +11,8 @@ anvil, the follower [reports the head as lost](bug-feed6-revert-to-first-block-n
 **Cost.** A rollback and a stuck node give the same replies, so a follower whose nodes are all stuck below the head raises the alarm too. It does not if a node is
 catching up, if the head came from another follower while it watched, or if the node has been over 6 blocks behind since the start, as one that syncs is.
 
+If the follower that raised the alarm dies, another that was already running does not end it, and it lasts until the next block. That one's node may be the stuck one, and
+ending the alarm would then hide a true fork.
+
 **Tests.** `ForkGuardTest`, `PostHistoryTest.aReturnToAnAncestorOfTheHeadRaisesTheAlarm`, and
 `FollowerFailoverIT.afterARollbackWithNoNewBlockAnswersSaySoUntilThereIsOne`. They replace a test of `FleetTree`, which asked it to tell two equal inputs apart.

@@ -29,12 +29,14 @@ address cannot be found from its hash, so the follower stops and says so. The pr
 | A public chain whose rules are known | Not asked for. Reth gives none of a parent by default, and op-reth is said to run out of memory at old ones |
 
 System contracts change their storage outside any transaction, so they are asked about too; their addresses are from the source of geth and op-geth. My first
-version stopped at honest blocks, since anvil keeps an empty account where a creation has failed. Every transaction's target is now included.
+version stopped at honest blocks, since anvil keeps an empty account where a creation has failed. Adding each transaction's target was not enough, as a tester showed with
+inner creations. Before it stops, the follower now adds every account that the prestate tracer says was read.
 
 **Cost.** Two proofs for each account, one block at a time. With `--rules`, a node without them, or a chain with a system contract of its own, now stops
 the follower. Only anvil's proofs have been tried.
 
-**What remains.** On a public chain, a change that both tracers lose on both sides, which takes a node that is wrong twice.
+**What remains.** Where no proofs are checked, a change that both tracers lose on both sides, or a new rule that comes with no new header field. That is
+`BranchReaderTest.onAListedChainAChangeThatNoTraceShowsIsPublishedOrStopsTheFollower`, which is expected to fail.
 
 **Tests.** `LyingNodeIT.whatAnvilsCommandsEditIsPublishedWithTheNextBlock`, `aChangeOutsideTheChainsRulesGivesNoBlock` and
 `everyBlockOfAnHonestNodeIsExplained`; `BranchReaderTest.aChainWhoseRulesAreOnlyTheOperatorsWordGivesNoBlockWithoutProofs`.

@@ -466,6 +466,18 @@ class LyingNodeIT {
         KnownIssue.shows(() -> assertThat(served).isEqualTo(Account.unknown(ONE)));
     }
 
+    @Test
+    void theEmptyAccountThatAnvilKeepsOfAFailedCreationIsNoChangeOutsideTheRules() throws Exception {
+        start();
+        chainId = UNKNOWN_CHAIN;
+        anvil.mine();
+        anvil.create(Evm.createChild(Evm.REVERT));
+        anvil.create(Evm.CREATE_CHILD + Evm.REVERT);
+        anvil.mine();
+
+        assertNodeAgrees(readHead());
+    }
+
     @ParameterizedTest
     @CsvSource({
         "100, anvil_setBalance, 0x000000000000000000000000000000000000abcd, that nothing in it names",

@@ -49,12 +49,13 @@ final class BranchReader {
 
     BranchReader(NodeClient client, long chainId, ChainRules rules, boolean anvil) {
         boolean unknown = ChainRules.of(chainId).isEmpty();
+        this.tracers = new Tracers(client);
         this.edits = anvil ? new AnvilEdits(client) : null;
-        this.proofs =
-                !anvil && (unknown || ChainRules.isForDevelopment(chainId)) ? new StateProofs(client, unknown) : null;
+        this.proofs = !anvil && (unknown || ChainRules.isForDevelopment(chainId))
+                ? new StateProofs(client, tracers, unknown)
+                : null;
         this.client = client;
         this.node = new EthereumNode(client);
-        this.tracers = new Tracers(client);
         this.chainId = chainId;
         this.rules = rules;
     }

@@ -78,7 +78,6 @@ final class ChangedAccounts {
     /** Every account whose place in the state may have changed. Even a call that changes nothing deletes an empty one. */
     Set<Address> touched() {
         Set<Address> touched = new HashSet<>(candidates);
-        block.transactions().forEach(transaction -> touched.add(transaction.target()));
         traced.topCalls().stream()
                 .flatMap(call -> call.findValues("to").stream())
                 .filter(to -> !to.isNull())

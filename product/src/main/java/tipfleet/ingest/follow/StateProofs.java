@@ -30,12 +30,14 @@ final class StateProofs {
 
     private final NodeClient client;
     private final EthereumNode node;
+    private final Tracers tracers;
     private final boolean required;
 
     /** @param required false to pass a block of which the node gives no proofs */
-    StateProofs(NodeClient client, boolean required) {
+    StateProofs(NodeClient client, Tracers tracers, boolean required) {
         this.client = client;
         this.node = new EthereumNode(client);
+        this.tracers = tracers;
         this.required = required;
     }
 
@@ -51,11 +53,13 @@ final class StateProofs {
         if (nodes.isEmpty() && !required) {
             return;
         }
-        Outcome outcome = TrieComparison.of(
-                node.stateRoot(block.parent()),
-                ReplyFields.hash(changes.block().header().json(), "stateRoot"),
-                addresses,
-                nodes);
+        Hash before = node.stateRoot(block.parent());
+        Hash after = ReplyFields.hash(changes.block().header().json(), "stateRoot");
+        Outcome outcome = TrieComparison.of(before, after, addresses, nodes);
+        if (!outcome.unexplained().isEmpty() && addresses.addAll(tracers.accountsRead(changes.block()))) {
+            // Anvil keeps an empty account where a creation has failed, and the call tracer does not say where.
+            outcome = TrieComparison.of(before, after, addresses, proofNodes(addresses, block));
+        }
         if (!outcome.unexplained().isEmpty()) {
             throw new NodeException(
                     ("by its state root, block %s changed an account that nothing in it names, whose hashed"

@@ -15,6 +15,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,8 @@ final class Tracers {
             "prestateTracer",
             "tracerConfig",
             Map.of("diffMode", true, "disableCode", true, "disableStorage", true));
+    private static final Map<String, Object> READS =
+            Map.of("tracer", "prestateTracer", "tracerConfig", Map.of("disableCode", true, "disableStorage", true));
     private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
 
     /** Of a call in a trace. */
@@ -103,6 +106,14 @@ final class Tracers {
                     e);
         }
         return new Traced(traced.block(), topCalls, traced.diffs());
+    }
+
+    /** Every account that the block's transactions looked at, changed or not. */
+    List<Address> accountsRead(CheckedBlock block) throws InterruptedException {
+        return results(block, ask(ofBlock(block.summary().hash(), READS))).stream()
+                .flatMap(accounts -> accounts.propertyNames().stream())
+                .map(name -> ReplyFields.parse(name, "address", Address::parse))
+                .toList();
     }
 
     /** Two replies for each block that has transactions, or none at all if the blocks must be traced one by one. */

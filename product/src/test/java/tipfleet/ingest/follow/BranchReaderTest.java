@@ -2,6 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
@@ -29,6 +30,7 @@ import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -284,6 +286,28 @@ class BranchReaderTest {
 
         assertThatThrownBy(() -> new BranchReader(client, 100, ChainRules.ETHEREUM, false).read(hash))
                 .hasMessageContainingAll("must give eth_getProof", "proof window");
+    }
+
+    @Test
+    void onAListedChainAChangeThatNoTraceShowsIsPublishedOrStopsTheFollower() throws Exception {
+        balances.put(7, ETHER);
+
+        List<Account> published = read(seal()).accounts();
+
+        KnownIssue.shows(() -> assertThat(published).contains(new Account(address(7), Amount.of(ETHER), 0)));
+    }
+
+    @Test
+    void aNonceOfSixtyFourBitsIsPassed() {
+        Hash hash = seal();
+        server.script = (method, params) -> method.equals("eth_getTransactionCount")
+                        && params.get(0).stringValue().equals(address(3).toString())
+                ? json("'0xfffffffffffffffe'")
+                : answer(method, params);
+
+        Throwable stop = catchThrowable(() -> read(hash));
+
+        KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
     @Test
