@@ -21,4 +21,6 @@ These are single runs, on seven cores of a busy machine. Requests beyond the cor
 
 **Cost.** A replica whose queries need over 40% of its core queues them during a fork, and one that needs over 15% does so while the tip waits for it. In the runs at 12,000 a second, that could not be told from the noise.
 
+**What stays.** While a staged block that cannot be fetched has been missing for over 30 s, later forks get only the other two limits.
+
 **Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.

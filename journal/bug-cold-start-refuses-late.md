@@ -1,6 +1,6 @@
 # After a cold start of every node, refusals seemed to take over 2 s, and retried requests failed
 
-Found by a model that checked 0.5.0 against the promises, with waits of up to 3.9 s. Nearly all of that wait was inside the load client.
+Found by a model that checked 0.5.0 against the promises, with waits of up to 3.9 s. Most of that wait was inside the load client. That is fixed. The rest is open, and has been seen only when the nodes share too few cores.
 
 **How it showed.** `tipfleet chaos --seed 90517 --replicas 8 --power-loss --replica-option=--disk-budget=20MB --duration 8m` on seven cores had waits of up to 3.5 s,
 and 3,558 failed requests. Some failed after a restart of two coordinator nodes, when no front was cold.
@@ -19,10 +19,27 @@ until it had opened them all. It then found every attempt slow, took every front
 **Fix.** The client looks at its sockets after every 128 sends, as it already did for requests that fall due. The requests, their times, the deadlines, the limit on connections
 and the checker are unchanged.
 
-**Wrong guesses.** That the fronts lacked processor time: their threads did wait for cores, but nobody had traced a request. [Counting deadlines from a request's arrival](prompt-refusals.md) was
+Each cold replica also made a full collection in the first wave, because its compiled code had grown, and was stopped for up to 0.44 s. `etc/jvm/replica.options` now prevents that.
+
+| That command on seven cores of a busy machine, one run each | P3 | Failed requests that nothing excuses |
+| --- | --- | --- |
+| Before | broken, 12 times | 3,558 |
+| With the client's fix, on a busier machine | broken, 7 times | 15,674 |
+| With both fixes | kept | 12,630 |
+
+The command still exits with 1 there. It has not been run on a machine with a core for each process since.
+
+**Wrong guess.** That the fronts' lack of processor time explained it all: their threads did wait for cores, but nobody had traced a request. [Counting deadlines from a request's arrival](prompt-refusals.md) was
 right, and could not cure this.
 
-**What stays.** With 14 JVMs starting on four cores, each thread had a tenth of a core. A young collection of 0.1 s of work then stopped a replica for 1.3 s, and 35 refusals took up to 2.7 s at the replica itself. Nothing in a
-process runs during such a pause, and it cannot raise its own priority.
+**What stays.** The failures that were traced came while the cores were full, by each thread's running and waiting times.
 
-**Test.** `StarvedFrontIT`, which runs only with `-Doverload=true`, and `ChaosIT`.
+- After a lost quorum, the client's one thread could always run, got a third of a core, and sent 4,200 requests a second. That is too few to clear 5 s of backlog in the 3 s allowed.
+- After a power loss of every replica, the first to serve took all requests for 5 s, while the other seven started on the same cores.
+- With 14 JVMs on four cores each thread had a tenth of a core, and a collection of 0.1 s of work stopped a replica for 1.3 s. 35 refusals then took up to 2.7 s at the replica itself. That was before the second fix.
+- On two cores `ChaosIT` still fails two of its three cases, with waits of up to 2.3 s. In like runs the fronts' own part was at most 1.94 s, but for 2.3 s at a replica whose disk had hung.
+- A model that tested these fixes with a client of its own, on three busy cores, saw a cold front take 2.3 s over a wave of 1,000 connections, and 4.15 s over 3,000.
+
+Deadlines are kept by the starved threads themselves, and a process cannot raise its own priority.
+
+**Tests.** `RequestsTest` for the client. `StarvedFrontIT.aFleetThatStartsColdOnFewCoresRefusesWithinTwoSeconds` shows what stays, as a known issue. It runs only with `-Doverload=true`.

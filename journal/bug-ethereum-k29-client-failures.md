@@ -9,7 +9,7 @@ that batch waits with it. A replica that started after the fork gave the error, 
 `GateTest.aTipBelowAnEarlierOneKnowsHowHighTheChainWas` show it.
 
 **The send.** If the node took a transaction and its reply did not come, the client got -32603. The gateway now sends it again, and after an error or no reply asks the node for
-its hash, with 2 s for each. `SplitRequestTest.aSendWhoseReplyIsLostHasAKnownFate` shows both ways. The second send's error is never passed on as the verdict: "nonce too low" may
+its hash, with 1.5 s for each. `SplitRequestTest.aSendWhoseReplyIsLostHasAKnownFate` shows both ways. The second send's error is never passed on as the verdict: "nonce too low" may
 be the first send's doing, and a wallet that believed it would pay again.
 
 **What stays.** If the node answers neither call, or gives an error and does not show the transaction, only it can know what happened. Waiting longer moves the limit, and a refusal would claim that nothing

@@ -22,16 +22,18 @@ class StarvedFrontIT {
 
     @Test
     void aFleetThatStartsColdOnFewCoresRefusesWithinTwoSeconds() throws Exception {
-        Path script = Files.writeString(directory.resolve("script.txt"), "kill all for 0s\n".repeat(2));
-        ProcessBuilder command = Launcher.command(
-                "chaos", "--dir", directory.resolve("run"), "--script", script, "--replicas", 8, "--rate", 300);
-        command.environment().remove("JAVA_OPTS");
-        confine(command, Cores.last() - 3, Cores.last());
+        String verdict = chaosOnFourCores("kill all for 0s\n".repeat(2), "--replicas", 8, "--rate", 300);
 
-        Launcher.Result chaos = Launcher.run(command);
+        KnownIssue.mayShow(() -> assertThat(verdict).doesNotContain("kept a client waiting"));
+    }
 
-        assertThat(chaos.out()).as(chaos.err()).containsPattern("P1 +KEPT").containsPattern("P2 +KEPT");
-        KnownIssue.mayShow(() -> assertThat(chaos.out()).doesNotContain("kept a client waiting"));
+    @Test
+    void mostReplicasReturningAtOnceOnFewCoresBreakNoPromise() throws Exception {
+        String script = "kill replica-0,replica-1,replica-2,replica-3,replica-4,replica-5 for 25s\n";
+
+        String verdict = chaosOnFourCores(script, "--replicas", 10, "--rate", 1000);
+
+        KnownIssue.mayShow(() -> assertThat(verdict).contains("No violation"));
     }
 
     @Test
@@ -52,6 +54,21 @@ class StarvedFrontIT {
             assertThat(result.status()).as(result.err()).isIn(0, 1);
             assertThat(refusedAsBenched(fleet)).as("refusals as benched").isEqualTo(before);
         }
+    }
+
+    /** Whatever else breaks, no answer may be wrong or old. */
+    private String chaosOnFourCores(String episodes, Object... options) throws Exception {
+        Path script = Files.writeString(directory.resolve("script.txt"), episodes);
+        ProcessBuilder command = Launcher.command(Stream.concat(
+                        Stream.of("chaos", "--dir", directory.resolve("run"), "--script", script), Stream.of(options))
+                .toArray());
+        command.environment().remove("JAVA_OPTS");
+        confine(command, Cores.last() - 3, Cores.last());
+
+        Launcher.Result chaos = Launcher.run(command);
+
+        assertThat(chaos.out()).as(chaos.err()).containsPattern("P1 +KEPT").containsPattern("P2 +KEPT");
+        return chaos.out();
     }
 
     private static double refusedAsBenched(UpFleet fleet) {

@@ -2,7 +2,10 @@ package tipfleet.runtime.control;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +64,24 @@ public final class MovedSeatSearch implements AutoCloseable {
         return found.getFirst();
     }
 
+    private boolean leftOurAddress(Move move) {
+        Endpoint ours = seats.endpoints().get(move.seat());
+        return ours != null && move.former().stream().anyMatch(left -> isSame(left, ours));
+    }
+
+    /** One may have a name where the other has an address. */
+    private static boolean isSame(Endpoint one, Endpoint other) {
+        try {
+            return one.equals(other)
+                    || (one.port() == other.port()
+                            && !Collections.disjoint(
+                                    List.of(InetAddress.getAllByName(one.host())),
+                                    List.of(InetAddress.getAllByName(other.host()))));
+        } catch (UnknownHostException _) {
+            return false;
+        }
+    }
+
     /** Links to the seats in the name of one fleet, which the nodes of any other refuse. */
     private final class Candidate {
         private final AddressBook book = new AddressBook(seats);
@@ -80,6 +101,13 @@ public final class MovedSeatSearch implements AutoCloseable {
             return Set.copyOf(open.values()).size() > book.seats().size() / 2;
         }
 
+        private void follow(List<Move> moves) {
+            if (book.learn(
+                    moves.stream().filter(MovedSeatSearch.this::leftOurAddress).toList())) {
+                dialers.refresh();
+            }
+        }
+
         private final class Seat implements LinkHandler<ForGateway, Boolean> {
             private final Endpoint node;
 
@@ -94,12 +122,9 @@ public final class MovedSeatSearch implements AutoCloseable {
 
             @Override
             public void received(Link<Boolean> link, ForGateway downlink) {
-                List<Move> fromOurSeats = downlink.moves().stream()
-                        .filter(move -> move.former().stream()
-                                .anyMatch(left -> left.equals(seats.endpoints().get(move.seat()))))
-                        .toList();
-                if (book.learn(fromOurSeats)) {
-                    dialers.refresh();
+                if (!downlink.moves().isEmpty()) {
+                    // Looking a name up can block for seconds.
+                    Thread.startVirtualThread(() -> follow(downlink.moves()));
                 }
             }
 

@@ -33,8 +33,8 @@ final class NodeCalls {
     /** Short, since the replicas' answer is true without it. */
     private static final Duration POOL_PATIENCE = Duration.ofSeconds(1);
 
-    /** A send and the two calls that settle it end within the 15 s that a stopping server waits. */
-    private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(2);
+    /** A look-up, a send and the two calls that settle it end within the 15 s that a stopping server waits. */
+    private static final Duration SETTLING_PATIENCE = Duration.ofMillis(1500);
 
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;

@@ -43,7 +43,11 @@ class MovedSeatSearchTest {
     @Test
     void aGatewayWhoseSettingsNameOneSeatRightlyJoinsOnceAMovedOneAnswersToo() {
         Endpoint newB = address();
-        run(OURS, a, new Move("b", 1, newB, List.of(b)), new Move("c", 2, address(), List.of(c)));
+        run(
+                OURS,
+                a,
+                new Move("b", 1, newB, List.of(new Endpoint("localhost", b.port()))),
+                new Move("c", 2, address(), List.of(c)));
         run(OURS, newB);
 
         assertThat(startGateway()).succeedsWithin(PATIENCE).isEqualTo(OURS);
