@@ -26,6 +26,7 @@ import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.RecoveryKeys;
 
 /**
@@ -148,7 +149,7 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     private static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
-        byte[] content = archive.get(key, TIMEOUT).orElse(new byte[0]);
+        byte[] content = ReadBack.get(archive, key, TIMEOUT).orElse(new byte[0]);
         List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
         Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
                 ? CODEC.decode(frames.getLast())

@@ -74,10 +74,6 @@ final class Candidates {
         return log == null ? LogPosition.START : log.offer().position();
     }
 
-    LogPosition recordPosition() {
-        return record == null ? LogPosition.START : record.position();
-    }
-
     /** How many members have a log that counts. */
     long logCount() {
         List<Long> fleets = fleetsRestores();

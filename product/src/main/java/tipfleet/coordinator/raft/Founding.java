@@ -290,7 +290,7 @@ final class Founding {
         }
         if (claimStored) {
             if (gathered) {
-                call(archive().list(generation, candidates.recordPosition()), this::listed);
+                call(archive().list(generation, candidates.newestLogOrRecord().position()), this::listed);
             }
         } else if (!looked) {
             call(archive().newestSoundRecord(), this::looked);

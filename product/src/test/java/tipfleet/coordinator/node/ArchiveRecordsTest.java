@@ -112,6 +112,16 @@ class ArchiveRecordsTest {
     }
 
     @Test
+    void soDoesTheOneBeforeARecordThatTheStoreCannotRead() {
+        Checkpoint sound = write(1, 2, 3);
+        write(1, 2, 4);
+        store.makeUnreadable(ArchiveKeys.record(1, 2, 4));
+
+        assertThat(records.newestSoundRecord().join()).contains(sound);
+        assertThatThrownBy(() -> list(sound.position())).hasMessageContaining("is damaged");
+    }
+
+    @Test
     void aRestoreRefusesAGapInTheLogThatNoReplicaThatAnsweredCanFill() throws IOException {
         serve(10, 1);
         Bytes oldReplica = StateEncoding.encode(ledger.get());

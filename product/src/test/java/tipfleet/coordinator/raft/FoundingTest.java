@@ -217,6 +217,16 @@ class FoundingTest {
         assertThat(cluster.history.termsLed).hasSizeLessThanOrEqualTo(3);
     }
 
+    @Test
+    void aDamagedRecordThatTheLogsCoverDelaysNoFounding() {
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        cluster.archive.damageNewestRecord();
+        cluster.machines.forEach(SimulatedMachine::start);
+
+        cluster.awaitProgress(5000);
+    }
+
     private void restartAll() {
         cluster.machines.forEach(SimulatedMachine::crash);
         cluster.machines.forEach(SimulatedMachine::start);

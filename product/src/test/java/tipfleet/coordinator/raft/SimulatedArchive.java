@@ -2,6 +2,7 @@ package tipfleet.coordinator.raft;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -32,6 +33,7 @@ public class SimulatedArchive implements RecoveryArchive {
     private final Random random;
     private final Set<Generation> claims = new HashSet<>();
     private Checkpoint newest;
+    private Checkpoint damaged;
 
     /** @param after runs a task when so many nanoseconds have passed */
     public SimulatedArchive(ObjLongConsumer<Runnable> after, Random random) {
@@ -49,7 +51,7 @@ public class SimulatedArchive implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Optional<Checkpoint>> newestSoundRecord() {
-        return call(() -> Optional.ofNullable(hidesRecords ? null : newest));
+        return call(() -> Optional.ofNullable(hidesRecords || Objects.equals(newest, damaged) ? null : newest));
     }
 
     @Override
@@ -66,6 +68,10 @@ public class SimulatedArchive implements RecoveryArchive {
             newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
             return claims.stream().mapToInt(Generation::number).max().orElse(0);
         });
+    }
+
+    void damageNewestRecord() {
+        damaged = newest;
     }
 
     LogPosition newestPosition() {
@@ -89,6 +95,9 @@ public class SimulatedArchive implements RecoveryArchive {
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
         listings++;
+        if (damaged != null && damaged.equals(newest) && damaged.position().isAfter(have)) {
+            return CompletableFuture.failedFuture(new IOException("the newest record is damaged"));
+        }
         return call(() -> new Listing(
                 claims.stream()
                         .filter(claim -> !claim.equals(ownClaim))
