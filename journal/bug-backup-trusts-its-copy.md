@@ -9,6 +9,8 @@ Suspected by a model that tested backups. Each was then shown with the real comm
 | A cut part that the source had lost counted as whole, and the runs that it replaces were deleted | Only the source's keys were compared | Whatever only the copy has is read and checked |
 | One damaged catalog left the copy with none | The copy keeps one | It is written under two keys |
 
+A second look showed that a claim or move which the source could not read was left out in silence. It is now named, and the backup ends with 1 (`aClaimThatCannotBeReadIsNamed`).
+
 The copy still has one record. A repeat of the backup writes it anew.
 
 **Tests.** `BackupCommandIT`: `anArchiveIsNotCopiedOntoItselfUnderAnotherName`, `bundlesClaimsAndMovesThatAreCutShortInTheCopyAreRepaired`,

@@ -121,6 +121,20 @@ class BackupCommandIT {
     }
 
     @Test
+    void aClaimThatCannotBeReadIsNamed() throws Exception {
+        copy = directory.resolve("new");
+        Path claim = find(live, ArchiveKeys.CLAIMS);
+        Files.delete(claim);
+        // Reading the start of that file gives an I/O error, as a bad sector does.
+        Files.createSymbolicLink(claim, Path.of("/proc/self/mem"));
+
+        Launcher.Result result = backUp(live, copy);
+
+        assertEnds(1, result);
+        assertThat(result.err()).contains(live.relativize(claim).toString());
+    }
+
+    @Test
     void aCopyOutlastsDamageToACatalog() throws Exception {
         assertEnds(0, backUp(live, copy));
 

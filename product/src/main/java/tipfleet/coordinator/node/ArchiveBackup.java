@@ -83,8 +83,8 @@ public final class ArchiveBackup {
 
         HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalog.join(copied), scratch);
         long losses = history.copy(LogPage.firstRemembered(earlier), patience);
-        history.copyAll(ArchiveKeys.CLAIMS);
-        history.copyAll(ArchiveKeys.MOVES);
+        losses += history.copyAll(ArchiveKeys.CLAIMS);
+        losses += history.copyAll(ArchiveKeys.MOVES);
         copies.deleteBeyond(earlier.settledCount());
         history.commit();
         copy.put(record.key(), record.content().array(), TIMEOUT);

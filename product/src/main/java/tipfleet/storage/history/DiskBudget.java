@@ -30,6 +30,9 @@ public final class DiskBudget {
     /** When the window is longer than that, the cache still leaves room for a fork's blocks. */
     private static final int SPARE_BLOCKS = 8;
 
+    /** The room for an outsized part shrinks by this share at each change of the window, so to half in some hundreds of blocks. */
+    private static final int SCRATCH_MEMORY = 2048;
+
     private final Path folder;
     private volatile long limitBytes;
     private final long minFreeBytes;
@@ -113,6 +116,7 @@ public final class DiskBudget {
         blockBytes = bytes;
         // One that is still wanted is refused again within a second.
         refusedBytes = 0;
+        wantedScratchBytes -= reservedForParts.get() == 0 ? wantedScratchBytes / SCRATCH_MEMORY : 0;
     }
 
     public long blockBytes() {

@@ -67,9 +67,11 @@ public final class HistoryCopy {
         copier = new ObjectCopier(source, copy, scratch);
     }
 
-    /** Copies objects that are small and need no check, under that prefix. */
-    public void copyAll(String prefix) throws IOException {
-        copier.mirrorUnchecked(prefix);
+    /** Copies objects that are small and need no check, under that prefix. Returns how many cannot be read. Each is logged. */
+    public int copyAll(String prefix) throws IOException {
+        List<String> unreadable = copier.mirrorUnchecked(prefix);
+        unreadable.forEach(this::lose);
+        return unreadable.size();
     }
 
     /**
@@ -81,7 +83,9 @@ public final class HistoryCopy {
      */
     public long copy(long pagedCount, Duration patience) throws IOException {
         heldBlocks = copyBlocks();
-        copyAll(ArchiveKeys.MEMBERS);
+        copier.mirrorUnchecked(ArchiveKeys.MEMBERS)
+                .forEach(
+                        key -> LOG.warn("leaving out {}, which cannot be read. Its blocks have all that it held", key));
         for (SizedRun each : catalog.runs()) {
             copyRun(each.run());
         }

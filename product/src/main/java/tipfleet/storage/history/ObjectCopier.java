@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,9 +54,11 @@ final class ObjectCopier {
         return mirror(prefix, check, check);
     }
 
-    /** The same for small objects of any format. The copy's is replaced only if it is the source's, cut short. */
-    void mirrorUnchecked(String prefix) throws IOException {
-        var _ = mirror(prefix, (_, _) -> {}, this::requireUncut);
+    /** The same for small objects of any format. The copy's is replaced only if it is the source's, cut short. Returns the keys of those that the source lists but cannot give, and the copy lacks. */
+    List<String> mirrorUnchecked(String prefix) throws IOException {
+        Set<String> offered = sizes(source, prefix).keySet();
+        Set<String> held = mirror(prefix, (_, _) -> {}, this::requireUncut).keySet();
+        return offered.stream().filter(key -> !held.contains(key)).sorted().toList();
     }
 
     private void requireUncut(String key, Path file) throws IOException {

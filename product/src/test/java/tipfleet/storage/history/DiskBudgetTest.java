@@ -93,6 +93,21 @@ class DiskBudgetTest {
     }
 
     @Test
+    void theCacheGetsItsRoomBackLongAfterALargePart() {
+        AtomicLong cached = new AtomicLong();
+        budget.count(pinned::get, cached::get);
+        cached.set(budget.cacheLimitBytes());
+        assertThatThrownBy(() -> budget.reserveScratch().growTo(40 * MB)).isInstanceOf(DiskFullException.class);
+        assertThat(budget.cacheLimitBytes()).isLessThan(cached.get());
+
+        for (int change = 0; change < 10_000; change++) {
+            budget.expectBlocksOf(0);
+        }
+
+        assertThat(budget.cacheLimitBytes()).isEqualTo(cached.get());
+    }
+
+    @Test
     void aFolderThatIsOverItsBudgetMayStillCut() throws IOException {
         pinned.set(500 * MB);
 
