@@ -34,6 +34,7 @@ final class MergeSource implements PartSource {
     private final Supplier<Catalog> catalog;
     private final CompactionFilter compaction;
     private final DutyCycle pace;
+    private boolean givingWay;
 
     MergeSource(
             LocalRuns local,
@@ -48,6 +49,11 @@ final class MergeSource implements PartSource {
         this.catalog = catalog;
         this.compaction = new CompactionFilter(policy, null);
         this.pace = pace;
+    }
+
+    /** While it gives way, it makes one read at a time. */
+    void giveWay(boolean now) {
+        givingWay = now;
     }
 
     @Override
@@ -139,7 +145,7 @@ final class MergeSource implements PartSource {
                 inputs.stream().filter(input -> !cursors.containsKey(input)).toList();
         Parallel.map(
                         evicted,
-                        INPUTS_AT_ONCE,
+                        givingWay ? 1 : INPUTS_AT_ONCE,
                         input -> Map.entry(input, archived.reader(input, shards).scan(range, ARCHIVE_READ_BYTES)))
                 .forEach(opened -> cursors.put(opened.getKey(), opened.getValue()));
         return inputs.stream().map(cursors::get).toList();

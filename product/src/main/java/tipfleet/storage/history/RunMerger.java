@@ -45,15 +45,20 @@ final class RunMerger {
         return overdue;
     }
 
-    /** A merge may be sealed before this replica has done its share. Then {@code unmerged} names a part that is left. */
-    TaskStep step(Catalog catalog, Duties duties, Supplier<@Nullable Part> unmerged) throws IOException {
+    /**
+     * @param sealingLate then no merge hurries, since the tip waits for sealing and not for merges
+     * @param unmerged names a part that is left of a merge which was sealed before this replica had done its share
+     */
+    TaskStep step(Catalog catalog, Duties duties, boolean sealingLate, Supplier<@Nullable Part> unmerged)
+            throws IOException {
         if (!duties.areKnown()) {
             return TaskStep.IDLE;
         }
         plan(catalog, duties);
         jobs.values().removeIf(SealingJob::isSealed);
         overdue = jobs.keySet().stream().anyMatch(merge -> policy.isOverdue(merge, catalog));
-        pace.setShare(tools.timing().paced() && !overdue ? CORE_SHARE : 1);
+        pace.setShare(tools.timing().paced() && (sealingLate || !overdue) ? CORE_SHARE : 1);
+        source.giveWay(sealingLate);
         Part left = unmerged.get();
         if (left != null) {
             source.build(List.of(left), PartFiles.Draft::keep);

@@ -148,7 +148,7 @@ public final class SharedHistory implements AutoCloseable {
     }
 
     public TaskStep merge() throws IOException {
-        return merger.step(catalog.get(), duties, refiller::nextToMerge);
+        return merger.step(catalog.get(), duties, sealer.isOverdue(), refiller::nextToMerge);
     }
 
     public TaskStep refill() throws IOException {

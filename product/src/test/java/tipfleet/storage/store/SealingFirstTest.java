@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -27,6 +29,7 @@ import tipfleet.storage.run.RunPolicy;
 class SealingFirstTest {
     private static final String ID = "replica-0";
     private static final int QUERIES = 50;
+    private static final int FAN_IN = 8;
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     @TempDir
@@ -69,25 +72,15 @@ class SealingFirstTest {
     /** A merge that waited for each input in turn got one read through a busy archive for every 32 of the queries'. */
     @Test
     void aMergeReadsItsEvictedInputsSideBySide() throws Exception {
-        RunPolicy policy = new RunPolicy(3, 0, 8, 48 << 10, 7, 3);
-        try (StoreFleet fleet = new StoreFleet(folder, 3, 1, SharedHistoryTest.BARE, policy)) {
-            fleet.skippedTasks.add("merge");
-            fleet.grow(40);
-            BlockStore store = fleet.stores.get(ID);
-            LongAdder reads = store.counters().archiveReads;
-            long before = reads.sum();
-            fleet.bucket.setDelay(Duration.ofMillis(100));
-            Thread merger = Thread.ofPlatform()
-                    .start(() -> Stores.work(store, Set.of("seal", "refill", "upload", "release", "collect")));
-            try {
-                await().pollInterval(Duration.ofMillis(5)).atMost(PATIENCE).until(() -> reads.sum() > before);
-                fleet.bucket.setDelay(Duration.ofMinutes(1));
-                await().atMost(PATIENCE).until(() -> reads.sum() - before >= policy.fanIn());
-            } finally {
-                merger.interrupt();
-                merger.join();
-            }
-        }
+        whileAMergeHangs(false, reads -> await().atMost(PATIENCE).until(() -> reads.getAsLong() >= FAN_IN));
+    }
+
+    @Test
+    void aMergeReadsOneInputAtATimeWhileSealingIsLate() throws Exception {
+        whileAMergeHangs(
+                true,
+                reads ->
+                        await().during(Duration.ofSeconds(1)).atMost(PATIENCE).until(() -> reads.getAsLong() < FAN_IN));
     }
 
     /** Each such eviction waits for a listing, on the thread that seals. */
@@ -107,6 +100,32 @@ class SealingFirstTest {
                                     EncodedBlock.of(block).info().sizeBytes()))
                             .sum())
                     .isBetween(budgetBytes / 20, budgetBytes / 10);
+        }
+    }
+
+    /** The archive stops answering at the merge's first read. The check is given the count of its reads. */
+    private void whileAMergeHangs(boolean sealingLate, Consumer<LongSupplier> check) throws Exception {
+        RunPolicy policy = new RunPolicy(3, 0, FAN_IN, 48 << 10, 7, 3);
+        try (StoreFleet fleet = new StoreFleet(folder, 3, 1, SharedHistoryTest.BARE, policy)) {
+            fleet.skippedTasks.add("merge");
+            fleet.grow(40);
+            fleet.bucket.setFull(sealingLate);
+            fleet.grow(8);
+            fleet.bucket.setFull(false);
+            BlockStore store = fleet.stores.get(ID);
+            LongAdder reads = store.counters().archiveReads;
+            long before = reads.sum();
+            fleet.bucket.setDelay(Duration.ofMillis(200));
+            Thread merger = Thread.ofPlatform()
+                    .start(() -> Stores.work(store, Set.of("seal", "refill", "upload", "release", "collect")));
+            try {
+                await().pollInterval(Duration.ofMillis(5)).atMost(PATIENCE).until(() -> reads.sum() > before);
+                fleet.bucket.setDelay(Duration.ofMinutes(1));
+                check.accept(() -> reads.sum() - before);
+            } finally {
+                merger.interrupt();
+                merger.join();
+            }
         }
     }
 
