@@ -1,6 +1,6 @@
 # A replica that clients kept busy was benched, with no fault
 
-Found by a model that ran the benchmark, where [requests failed at every later step](recovering-from-overload.md).
+Found by a model that ran the benchmark, where [requests failed at every later step](recovering-from-overload.md). It is rarer now, and still open.
 
 **How it showed.** Of three replicas with blocks of 25 MB every 2 s, one was kept to one core and asked directly. It was benched at each deep fork, and often for an ordinary block.
 
@@ -21,6 +21,8 @@ These are single runs, on seven cores of a busy machine. Requests beyond the cor
 
 **Cost.** A replica whose queries need over 40% of its core queues them during a fork, and one that needs over 15% does so while the tip waits for it. In the runs at 12,000 a second, that could not be told from the noise.
 
-**What stays.** While a staged block that cannot be fetched has been missing for over 30 s, later forks get only the other two limits.
+**What stays.** With only the quick compiler, as the tests run, the same replica was benched three times in 60 s at 25,000 a second, for up to 0.4 s each. It was 0.2 to 0.4 s late with ordinary blocks.
+`StarvedFrontIT` showed it too, whether or not other processes could use the core. A loop pays only between its rounds, which are then long, so paying within a round is the next thing to try. That cause is a guess.
+While a staged block that cannot be fetched has been missing for over 30 s, later forks get only the other two limits.
 
-**Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.
+**Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and as a known issue, with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.
