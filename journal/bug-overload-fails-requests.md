@@ -1,6 +1,19 @@
-# Requests fail when many replicas are lost at once, or history outgrows the disks
+# Requests fail when most replicas are lost and return at once
 
-Known from the runs of [400 replicas](proof-at-400.md) and of [outgrown disks](outgrown-disks.md). **Open: not reproduced since, with no fix tried and no test.**
+Known from the runs of [400 replicas](proof-at-400.md), where losing 60% failed 11% of requests for 70 s, and replacing a tenth failed 2,814. **Open.** No answer was wrong.
 
-Losing 60% of 400 replicas failed 11% of requests for 70 s, and single faults failed a few. At 5.6 times the disks 6% failed, merges fell behind, and memory had not levelled. At 40 replicas the waits rose by half after 70 minutes.
-No answer was wrong. The causes have not been traced, which needs cores that nothing else uses.
+**Partly reproduced at a small size.** `tipfleet chaos` ran ten replicas on five cores, with a disk budget of 20 MB and 1,000 requests a second. Six were killed for 25 s, and later one was wiped. This is one run.
+
+| While | Clients saw |
+| --- | --- |
+| The six were dead | No refusal and no failure. The tip went on after 0.43 s |
+| They started and caught up | Five fronts' refusals took 2.0 to 2.2 s. It ended by itself |
+
+So the late refusals were reproduced, and the failures were not: the 878 requests that failed all came in the fleet's [cold start](bug-cold-start-refuses-late.md), before the kill.
+
+**Cause, as far as measured.** During the return the cores were full, and a query thread waited ten times as long as it ran. The load client asks again whenever an attempt takes 100 ms, so the fleet
+gave up to 3,600 answers a second to 1,000 requests. At 400 the survivors had no idle time either, and that client [held its own requests back for seconds after each refusal](bug-cold-start-refuses-late.md) of its one gateway.
+
+**Why it stays.** No fault of the fleet's own was found beside [the late imports](bug-busy-replica-is-benched.md), which are fixed. The run of 400 could not be repeated, so what the two fixes change there is not known.
+
+**Test.** `StarvedFrontIT.mostReplicasReturningAtOnceOnFewCoresBreakNoPromise`, as a known issue. It runs only with `-Doverload=true`.
