@@ -66,6 +66,12 @@ final class ArchivedBlockBytes implements ByteSource {
             suspect.set(block);
         }
 
+        /** Some of the block's bytes have failed their check. They must be read again, or a mended file would stay refused. */
+        void damaged(BlockInfo block) {
+            suspect(block);
+            recent.asMap().keySet().removeIf(range -> range.block().equals(block.hash()));
+        }
+
         @Nullable
         BlockInfo takeSuspect() {
             return suspect.getAndSet(null);

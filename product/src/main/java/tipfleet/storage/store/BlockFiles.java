@@ -220,7 +220,7 @@ final class BlockFiles implements AutoCloseable {
     /** Records a failed read, and returns what a query should throw. */
     RuntimeException failed(BlockInfo block, IOException cause) {
         if (cause instanceof DamagedFileException && !(isLocal(block) && exists(block))) {
-            archived.suspect(block);
+            archived.damaged(block);
         }
         if (!isLocal(block)) {
             return new HistoryUnavailableException("cannot read block " + block + ": " + cause, cause);

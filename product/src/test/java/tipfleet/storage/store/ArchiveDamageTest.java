@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -203,6 +204,25 @@ class ArchiveDamageTest {
         assertThat(fleet.refusals(ID)).isPositive();
         for (int round = 0; round < 5; round++) {
             fleet.round();
+        }
+
+        assertThat(fleet.refusals(ID)).isZero();
+    }
+
+    @Test
+    void damagedBytesThatAQueryHasMetAreNotRememberedOnceTheBlockIsMended() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, SharedHistoryTest.BARE);
+        fleet.grow(14);
+        Map<String, byte[]> sound = new HashMap<>();
+        for (Block block : fleet.chain.subList(0, 6)) {
+            byte[] file = fleet.bucket.get(key(block), Archives.TIMEOUT).orElseThrow();
+            sound.put(key(block), file);
+            fleet.bucket.put(key(block), new byte[file.length], Archives.TIMEOUT);
+        }
+        assertThat(fleet.refusals(ID)).isPositive();
+
+        for (Map.Entry<String, byte[]> object : sound.entrySet()) {
+            fleet.bucket.put(object.getKey(), object.getValue(), Archives.TIMEOUT);
         }
 
         assertThat(fleet.refusals(ID)).isZero();
