@@ -4,6 +4,6 @@ Found by a model that tested the coordinator's fixes. It dialled the two dead ad
 
 **Cause.** A node learnt moves only over links that it had dialled.
 
-**Fix.** The first message on a link carries the dialler's moves. Reading them from the archive at the start would have sent a restore at a new site to the lost site's addresses.
+**Fix.** The first message on a link carries the dialler's moves, and [a node with no log takes them](bug-core6-restores-and-moves.md). Reading them from the archive at the start would have sent a restore at a new site to the lost site's addresses.
 
 **Test.** `CoordinatorFaultsIT.aNodeThatKnowsNoMoveLearnsThemFromThePeersThatDialIt`.

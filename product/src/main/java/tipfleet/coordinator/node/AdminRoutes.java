@@ -160,7 +160,7 @@ final class AdminRoutes {
     private void restore(ApiCall call) throws IOException {
         call.allowOnlyParameters();
         LOG.warn("an operator has asked for a restore from the archive");
-        if (member.status().role() == MemberStatus.Role.BLANK) {
+        if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
             try {
                 archivedMoves.forgetUnknown();
             } catch (ArchiveAwayException e) {
@@ -169,6 +169,11 @@ final class AdminRoutes {
         }
         member.restore();
         call.respondJson(200, Map.of());
+    }
+
+    /** If the archive cannot tell, the founding waits for it and says so. */
+    private boolean isLeft() {
+        return member.isLeft().exceptionally(_ -> false).join();
     }
 
     /** Where to pass the call on to, if anywhere. */

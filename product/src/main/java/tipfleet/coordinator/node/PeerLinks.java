@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Envelope;
 import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.PeerMessage;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.StartNumbers;
@@ -182,7 +183,11 @@ final class PeerLinks {
                 if (isSeated(peer)) {
                     ignoredBy.remove(peer.group().self());
                     member.receive(peer.group().self(), envelope);
-                } else if (envelope.message() instanceof PeerMessage.Hello) {
+                } else if (envelope.message() instanceof PeerMessage.Hello(MemberStatus status)) {
+                    // A host that a restore has left does not run, and its moves may lead to dead addresses.
+                    if (status.hasLeader() && member.status().role() == MemberStatus.Role.BLANK) {
+                        register.learn(peer.moves());
+                    }
                     greet(link, peer);
                 }
             }
@@ -205,7 +210,6 @@ final class PeerLinks {
         private void admit(Link<Greeting> link, Introduction peer) {
             Group theirs = peer.group();
             if (theirs.seats().equals(self.group().seats()) && !theirs.equals(self.group())) {
-                register.learn(peer.moves());
                 peers.put(link, peer);
                 greet(link, peer);
             } else {

@@ -78,7 +78,7 @@ final class Candidates {
     long logCount() {
         List<Long> fleets = fleetsRestores();
         return logs.values().stream()
-                .filter(log -> !log.blank() && !isLeft(log.offer().restores(), fleets))
+                .filter(log -> !log.blank() && counts(log.offer(), fleets))
                 .count();
     }
 
@@ -110,7 +110,7 @@ final class Candidates {
         List<Long> fleets = fleetsRestores();
         return logs.values().stream()
                 .map(Log::offer)
-                .filter(offer -> !isLeft(offer.restores(), fleets))
+                .filter(offer -> counts(offer, fleets))
                 .reduce(nothing, Offer::newer);
     }
 
@@ -118,11 +118,29 @@ final class Candidates {
         return newestLog().newer(record);
     }
 
+    /** The newest state that counts, with the fleet's last restore even if release 0.5.0 has dropped that. */
+    Offer seed() {
+        Offer newest = newest();
+        List<Long> recorded = record == null ? List.of() : record.restores();
+        if (!isLeft(newest.restores(), recorded)) {
+            return newest;
+        }
+        Bytes marked = states.restored(newest.checkpoint().state(), recorded.getLast());
+        return offer(new Checkpoint(newest.position(), marked), newest.source());
+    }
+
+    /** A log of the record's own generation lacks an id only if it has passed through release 0.5.0. */
+    private boolean counts(Offer log, List<Long> fleets) {
+        return !isLeft(log.restores(), fleets)
+                || (record != null
+                        && record.position().generation() == log.position().generation());
+    }
+
     /**
      * A chain has a term but no index. It is given the lowest position that is sure to be no later than its own, since
      * a seed that claimed too much could outrank a later tip in the next founding.
      */
-    Offer seed() {
+    private Offer newest() {
         Offer newest = newestLogOrRecord();
         Bytes state = newest.checkpoint().state();
         List<Long> fleets = fleetsRestores();

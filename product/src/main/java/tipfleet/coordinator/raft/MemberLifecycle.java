@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,6 +56,7 @@ final class MemberLifecycle {
     private boolean hasRun;
     private boolean replaced;
     private volatile @Nullable Consensus consensus;
+    private volatile List<Long> restores = List.of();
     private volatile MemberStatus status;
     private volatile @Nullable String obstacle;
 
@@ -85,6 +87,11 @@ final class MemberLifecycle {
     /** What the member's recovery is waiting for. Safe for any thread. */
     Optional<String> obstacle() {
         return Optional.ofNullable(obstacle);
+    }
+
+    /** Whether this member waits with a log that the record's last restore has left. Safe for any thread. */
+    boolean isLeftBy(Checkpoint record) {
+        return consensus == null && Candidates.isLeft(restores, member.states().restores(record.state()));
     }
 
     void tick() {
@@ -343,6 +350,7 @@ final class MemberLifecycle {
     }
 
     private Recovery newRecovery() {
+        restores = member.states().restores(member.states().replay(log.image()));
         return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe, this::advance);
     }
 

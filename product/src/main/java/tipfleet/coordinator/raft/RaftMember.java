@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -130,6 +131,13 @@ public final class RaftMember {
     /** For a minute, lets this member found a generation from the archive although no member has a log. */
     public void restore() {
         host.logThread().execute(lifecycle::restore);
+    }
+
+    /** Asks the archive whether this member waits with a log from before the fleet's last restore. */
+    public CompletableFuture<Boolean> isLeft() {
+        return host.archive()
+                .newestSoundRecord()
+                .thenApply(record -> record.filter(lifecycle::isLeftBy).isPresent());
     }
 
     /** A seat is at another address than this member thought. */

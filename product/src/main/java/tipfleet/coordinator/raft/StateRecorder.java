@@ -92,9 +92,7 @@ final class StateRecorder {
         if (stopped) {
             return;
         }
-        if (newest.isPresent()
-                && newest.get().position().generation() == generation.number()
-                && !isLeftBy(newest.get())) {
+        if (newest.isPresent() && newest.get().position().generation() == generation.number()) {
             record();
         } else {
             ArchiveCall.then(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,9 @@ class RestoresTest {
 
         old.forEach(SimulatedMachine::start);
         cluster.run(5000);
+        CompletableFuture<Boolean> left = a.member().isLeft();
+        cluster.run(20);
+        assertThat(left).isCompletedWithValue(true);
         old.forEach(machine -> machine.member().restore());
         cluster.awaitProgress(10_000);
 
@@ -178,6 +182,25 @@ class RestoresTest {
 
         boolean kept = cluster.history.contains(cluster.leader().client().state, served);
         KnownIssue.shows(() -> assertThat(kept).isTrue());
+    }
+
+    @Test
+    void membersFromWhichAnOlderReleaseHasDroppedTheIdStillCount() {
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        SimulatedMachine leader = cluster.leader();
+        List<SimulatedMachine> others =
+                restored.stream().filter(machine -> !machine.equals(leader)).toList();
+        others.forEach(machine -> machine.client().restores = List.of());
+        // Long enough for each to take a snapshot.
+        cluster.run(12_000);
+
+        restored.forEach(SimulatedMachine::crash);
+        others.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(7500);
+        cluster.run(3000);
+
+        assertThat(cluster.leader().client().restores).hasSize(1);
     }
 
     @Test
