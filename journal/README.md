@@ -125,6 +125,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 Each entry says who found the bug, how it showed, its cause, and the fix or why it stays. The README lists [those that are open](../README.md#known-issues).
 
 - [One node's credentials can forge answers and destroy history, and a revoked node keeps the secret](bug-a-node-that-lies.md)
+- [The archive's upkeep misjudged slow and faulty stores](bug-archive-checks-misjudge.md)
 - [When a backup took the archive's place, replicas evicted the only copies of served blocks](bug-backup-archive-put-back-loses-blocks.md)
 - [One mistyped character in the archive's key file ended every replica and feed](bug-backup-bad-key-file-crashes-nodes.md)
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](bug-backup-copy-lacks-its-tip.md)
@@ -138,8 +139,11 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [`restore` deleted a live archive's true catalogs, and then took the replicas' later tip](bug-backup-restore-deletes-live-catalogs.md)
 - [`restore` said "Restored" for a copy with no usable catalog, and the fleet never served](bug-backup-restore-takes-stale-catalogs.md)
 - [The scrub never read an abandoned tip's file, so its loss raised no alarm](bug-backup-scrub-skips-abandoned-tips.md)
+- [A backup trusted its copy in four ways](bug-backup-trusts-its-copy.md)
 - [The upgrade from 0.4.0 took an archive that was in use, and threw its own log away](bug-backup-upgrade-takes-used-archive.md)
-- [A replica that clients keep busy is benched, with no fault](bug-busy-replica-is-benched.md)
+- [A file that the disk could not read was never fetched again](bug-bad-sector-not-mended.md)
+- [A folder with no cache could pass its budget by any number of parts](bug-budget-passed-by-many-parts.md)
+- [A replica that clients kept busy was benched, with no fault](bug-busy-replica-is-benched.md)
 - [The shipped nginx file took no WebSocket, and the HAProxy file cut a quiet one](bug-clients-balancers-break-websockets.md)
 - [A WebSocket client that read steadily was dropped as silent](bug-clients-busy-websocket-dropped.md)
 - [`finalized` fell at a fork, and the shorter deposit recipe credited deposits twice](bug-clients-finalized-goes-back.md)
@@ -167,9 +171,14 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [When the ledger returned to a block that had settled as abandoned, the alarm was never raised](bug-clients3-return-to-settled-no-alarm.md)
 - [With no room for large answers, a batch was told to retry after its transaction had been sent](bug-clients3-sent-transaction-refused.md)
 - [A second node that was stuck on the dead head hid a deep fork for ever](bug-clients3-stuck-node-hides-deep-fork.md)
-- [No shipped publisher restores a final block of which every copy is lost, though `missing` lists it](bug-clients4-follower-ignores-lost-settled-block.md)
+- [No shipped publisher restored a final block of which every copy was lost, though `missing` listed it](bug-clients4-follower-ignores-lost-settled-block.md)
 - [The first lane for a WebSocket's upstream calls refused calls, closed sockets and cut sends](bug-clients4-node-lane.md)
-- [After a cold start of every node, refusals can take over 2 s](bug-cold-start-refuses-late.md)
+- [On anvil, an edit made just after a block was published with it, and outlived `evm_revert`](bug-clients5-anvil-reverted-edit-stays.md)
+- [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](bug-clients5-buffered-pipe-holds-dead-branch.md)
+- [One transaction with very many logs stops the follower](bug-clients5-many-logs-stop-follower.md)
+- [A deep fork raised no alarm if the node had dropped the fleet's first block](bug-clients5-pruned-node-hides-deep-fork.md)
+- [After a cold start of every node, refusals seemed to take over 2 s, and retried requests failed](bug-cold-start-refuses-late.md)
+- [Six smaller faults of the coordinator](bug-coordinator-leads.md)
 - [One flipped bit in `moves.json` stopped a coordinator node, or put a healthy one out](bug-core-damaged-moves-file.md)
 - [`tipfleet drain A B C D` drained the last replica without `--force`](bug-core-drain-takes-the-last.md)
 - [With one coordinator's disk hung, restarting another stopped the fleet](bug-core-hung-disk-blocks-rejoin.md)
@@ -190,11 +199,17 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A leader whose path to the replicas was slow kept the lead, and the fleet was down](bug-core2-slow-leader-keeps-lead.md)
 - [A founder never read an archive that took no writes, and served tips were lost](bug-core3-full-archive-record-ignored.md)
 - [After two coordinator nodes had been replaced, a gateway that restarted never served again](bug-core3-gateway-cannot-start-after-two-moves.md)
-- [A leader that is outbid forgets blocks that got 202, and the tip stands](bug-core3-outbid-forgets-accepted-block.md)
+- [Old hosts that booted after a restore made the live leader forget blocks that got 202](bug-core3-outbid-forgets-accepted-block.md)
 - [`restore` deleted the moves, so replaced hosts could found again, and a served tip was lost](bug-core3-restore-unfences-old-hosts.md)
 - [A founder that alone lacked the archive still went on without it, if the others reached it slowly](bug-core3-slow-probe-skips-archive.md)
 - [Old hosts that founded without the archive outranked the restored fleet](bug-core3-unclaimed-generation-outranks-fleet.md)
-- [While a chosen fork waits for the archive, a replica that restarts serves nothing](bug-core3-waiting-fork-stops-restarted-replicas.md)
+- [While a chosen fork waited for the archive, a replica that restarted served nothing](bug-core3-waiting-fork-stops-restarted-replicas.md)
+- [Two foundings without the archive took one number, and a running replica crashed](bug-core5-generation-number-used-twice.md)
+- [Old hosts that booted beside a read-only archive outranked the restored fleet unnoticed](bug-core5-read-only-archive-old-hosts-outrank.md)
+- [With the archive at 2.2 s a request, a restarted coordinator never founded](bug-core5-slow-archive-never-founds.md)
+- [After two nodes were replaced, the third lost its disk and never rejoined](bug-core5-wiped-node-never-learns-moves.md)
+- [One damaged record stopped every founding, or every later record](bug-core6-damaged-record.md)
+- [A WebSocket's calls got no reply while its server was stopping](bug-draining-websocket-drops-calls.md)
 - [Any blob transaction on anvil stopped the follower for good](bug-ethereum-anvil-blob-stops-follower.md)
 - [A batch's calls to the upstream node shared one deadline](bug-ethereum-batch-shares-one-deadline.md)
 - [One cheap transaction stopped the follower for good](bug-ethereum-big-trace-stops-follower.md)
@@ -203,18 +218,21 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [With two Ethereum nodes `finalized` fell, and a deposit was credited twice](bug-ethereum-finalized-goes-back.md)
 - [Some forks were published in several steps, so a payment on both branches went missing](bug-ethereum-fork-in-start-state.md)
 - [ethers' poller threw at a shortening fork, and a send's fate can be unknown](bug-ethereum-k29-client-failures.md)
+- [A follower that saw only a stuck node took its dead branch for a fork](bug-ethereum-lone-stuck-node-undoes-fork.md)
 - [After a node had hung, the tip stood for up to as long again](bug-ethereum-long-wait-after-hang.md)
 - [With a slightly slow node, a follower that fell 16 blocks behind never caught up](bug-ethereum-never-catches-up.md)
 - [A follower whose only node had another, shorter chain called it far behind, and did not exit](bug-ethereum-other-chain-no-exit.md)
 - [A pinned call got the node's "block not found" when the node lagged](bug-ethereum-pinned-call-error-for-lag.md)
 - [On anvil, a pinned call sometimes answered from the next block, and named the tip](bug-ethereum-pinned-call-sees-next-block.md)
 - [A follower that restarted while the archive was away stopped the tip](bug-ethereum-restart-needs-archive.md)
+- [After a rollback with no new block, the old blocks were served as if nothing had happened](bug-ethereum-rollback-looks-like-lag.md)
 - [One rate-limited call moved `safe` back to `finalized`](bug-ethereum-safe-mark-falls-back.md)
 - [With two nodes, `safe` went back to that of the slower one](bug-ethereum-safe-mark-follows-slower-node.md)
 - [A stuck node took the tip back to a dead branch while a healthy node was followed](bug-ethereum-stale-node-undoes-fork.md)
 - [True SELFDESTRUCT payments were left out of `transfers` when they cancelled out in a block](bug-ethereum-true-selfdestruct-dropped.md)
 - [A true and a phantom SELFDESTRUCT in one block stopped the follower](bug-ethereum-two-selfdestructs.md)
-- [A credit by `anvil_setBalance` was missed for good](bug-ethereum-unseen-credit.md)
+- [A credit outside any transaction was missed for good](bug-ethereum-unseen-credit.md)
+- [After a power cut, deleted block files could come back and stay for ever](bug-evicted-files-come-back.md)
 - [On default settings, a payment vanished after two machines were frozen together](bug-excused-k10-frozen-host-older-answer.md)
 - [One old coordinator disk of three lost served tips, if the archive had missed them](bug-excused-k11-one-old-disk-loses-tip.md)
 - [Two processes with one coordinator's name both served, and one side's tips were lost](bug-excused-k13-twins-both-serve.md)
@@ -223,10 +241,12 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [`export --chain` left out the start of the chain, and exited with 0](bug-export-chain-cut-short.md)
 - [A replica that was catching up called a block file damaged that it had never had](bug-false-report-of-damage.md)
 - [`publish -` ended a branch while its next block was half read](bug-feed3-branch-cut-while-block-arrives.md)
-- [Once a fleet has evicted old headers, an outage of the archive stops its tip at some block](bug-feed3-old-fleet-stops-without-archive.md)
+- [Once a fleet had evicted old headers, an outage of the archive stopped its tip at some block](bug-feed3-old-fleet-stops-without-archive.md)
 - [A repeat by the last release's `publish` made an upgraded fleet say `Ledger-Lost`](bug-feed3-old-publish-replay-says-ledger-lost.md)
 - [`publish` posted nothing if the temporary folder was read-only](bug-feed3-publish-needs-temporary-folder.md)
 - [A restart of the feed forgot that a post was to mend the archive](bug-feed3-restart-forgets-mending.md)
+- [On anvil, an edit was lost if its block was reverted and mined again during the read](bug-feed6-anvil-same-block-again-loses-edit.md)
+- [The follower could raise `Ledger-Lost` only if it could post some block's exact content](bug-feed6-revert-to-first-block-no-alarm.md)
 - [A replica's folder was believed until proved wrong, so it served and sealed a history that the fleet had lost](bug-folder-of-a-lost-history.md)
 - [A receipt's `blobGasUsed` was stored unchecked, and an unused authorization delayed each block by 1.3 s](bug-follower-leads.md)
 - [The follower posted a lost block again only while a node could give it](bug-follower-lost-block-waits-for-node.md)
@@ -238,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A revoked holder's open link still worked after a whole rotation](bug-guards-revoked-link-outlives-rotation.md)
 - [Unfinished requests with many short headers exhausted a coordinator's heap](bug-guards-short-headers-kill-coordinators.md)
 - [A few WebSockets that sent fragmented messages exhausted the heap](bug-guards-websocket-fragments-exhaust-heap.md)
+- [The shipped HAProxy file answered a slow or broken last try with an HTML page](bug-haproxy-gives-504.md)
 - [From 8 replicas up, one transaction with many transfers stalled sealing until the tip stopped](bug-history-airdrop-stalls-sealing.md)
 - [One flipped bit in the newest catalog kept new replicas out](bug-history-damaged-catalog-not-mended.md)
 - [A merged run of headers could not be evicted, filled the disk budget, and stopped the tip for good](bug-history-headers-fill-budget.md)
@@ -245,6 +266,8 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A store's folder that was lost while the replica ran was never made again](bug-history-lost-folder-not-remade.md)
 - [With many transfers in a block, the tip stopped for good after an outage of the archive](bug-history-oversized-part-stops-tip.md)
 - [The scrub checked about one block file a second, so a store of small blocks took far longer than a day](bug-history-scrub-one-file-a-second.md)
+- [A known block's post got 202 with a mark above the block](bug-known-block-takes-impossible-mark.md)
+- [One outsized part shrank the cache until the next start](bug-large-part-shrinks-cache-for-good.md)
 - [The largest blocks and parts could never get through a link that carried the usual ones](bug-large-transfer-times-out.md)
 - [A replica of 0.4.0 that started late waited until nearly all of history was uploaded](bug-late-folder-waits-for-uploads.md)
 - [Replicas deleted their good copies of an abandoned tip though the archive's file was cut short, or missing](bug-leads-abandoned-tip-good-copies-deleted.md)
@@ -255,6 +278,13 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [After a restore, a running replica added the new history's events to the lost one's chain](bug-leads-reused-generation-mixes-histories.md)
 - [On MinIO the scrub never mended or reported a damaged block](bug-leads-scrub-never-mends-a-bucket.md)
 - [The feed answered `tip` for a rival that was never served, and put it in the archive](bug-leads-unserved-block-called-tip.md)
+- [With a silent upstream node, look-ups of transactions held up a WebSocket](bug-lookups-stall-websocket.md)
+- [A backup of a lost history, put in the archive's place, gives wrong answers](bug-lost-history-put-back.md)
+- [A mended block was refused for another minute](bug-mended-block-stays-refused.md)
+- [Once history had outgrown the disks, merges fell behind for good](bug-merges-fall-behind.md)
+- [A miss on an unmounted folder counted if the folder was back a moment later](bug-miss-on-a-bare-mount-point.md)
+- [Two responses that named one block differed: an error for `eth_call`, and its result](bug-missing-method-names-block.md)
+- [A writer made an archive's folder again after it was moved away](bug-moved-archive-folder-made-again.md)
 - [One client with no credentials could take service from the rest](bug-one-client-takes-service.md)
 - [While the archive hung, two clients that paged one old history stopped a replica's other queries](bug-ops2-old-page-blocks-event-loop.md)
 - [After `cluster` was restored from before a revocation, running nodes ignored every rotation](bug-ops2-restored-cluster-ignores-rotation.md)
@@ -264,14 +294,19 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [Ctrl-C during a backup between rclone paths often left `hold` in the archive](bug-ops3-ctrl-c-leaves-hold.md)
 - [One cut part of a newly merged `BLOCKS` run made the next backup spoil a good copy](bug-ops3-damaged-merge-spoils-copy.md)
 - [A backup took its own full temporary folder for blocks that the archive had lost](bug-ops3-full-temp-called-archive-loss.md)
-- [Requests fail when many replicas are lost at once, or history outgrows the disks](bug-overload-fails-requests.md)
+- [A backup joined a lost history's catalog to its own](bug-ops5-backup-joins-lost-catalog.md)
+- [A replica that was cut off during a restore kept the lost history's catalog](bug-ops5-lagging-replica-keeps-lost-catalog.md)
+- [After a restore, a backup kept the lost history's numbers, and `export --chain` printed too many blocks](bug-ops5-restored-headers-keep-lost-numbers.md)
+- [Requests fail when most replicas are lost and return at once](bug-overload-fails-requests.md)
 - [A pinned call with a malformed blockHash was answered from another block](bug-pinned-call-takes-any-block-hash.md)
 - [`publish` could refuse the export of a block that had been posted in binary](bug-publish-export-cannot-be-published.md)
 - [The feed uploaded a post that was never registered, beside the block that was served under its hash](bug-publish-export-prints-unserved-content-feed.md)
 - [`export` printed a post that was never served, in place of the block that was](bug-publish-export-prints-unserved-content.md)
 - [A running feed deleted a block right after its 202, while other posts were being refused](bug-publish-feed-deletes-accepted-block.md)
+- [`publish` got 413 for a block whose JSON was just under the limit](bug-publish-json-grows-past-limit.md)
 - [A late repeat of a block that had got 202 was refused, and every answer then said `Ledger-Lost`](bug-publish-late-repeat-raises-ledger-lost.md)
 - [A block whose file had vanished from a running feed was never listed as `missing`](bug-publish-lost-file-never-missing.md)
+- [`publish` could end with `head_moved` when a feed's view was one block old](bug-publish-old-view-ends-stream.md)
 - [After one fork, `publish -` on a live ledger moved the tip only every 33rd block, for good](bug-publish-pipe-holds-tip-after-fork.md)
 - [A new fleet's first branch got 409, yet its last block was served without its first ones](bug-publish-refused-first-branch-starts-midway.md)
 - [Posting a block again did not mend its damaged file in the archive](bug-publish-repost-does-not-mend-archive.md)
@@ -296,10 +331,13 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [When a served block's copies were gone, the fleet stood still and never asked for it](bug-record-served-block-gone-not-missing.md)
 - [`?wait=tip` answered `abandoned` for a final block after its feed had been cut off](bug-record-wait-tip-false-abandoned.md)
 - [Tests of recovery had been loosened to fit the rule of 0.5.0](bug-recovery-tests-loosened.md)
+- [With slow disks or links, two candidates could split the vote for over 20 s](bug-slow-disks-split-votes.md)
 - [A cut-off replica published its lost history into a restored archive, and sealing stopped for good](bug-store3-cut-off-replica-republishes-lost-history.md)
 - [An archive that was put back during a sealing never got that segment's blocks](bug-store3-put-back-during-sealing-loses-blocks.md)
 - [While the archive was away, a restarted replica did not serve again if it had let abandoned tips go](bug-store3-released-tips-stop-restart.md)
 - [After a restore, corrected blocks were sealed with the lost history's past balances](bug-store3-restored-runs-keep-old-content.md)
+- [Damage that the store reported as an error stopped sealing and backups](bug-store6-damage-reported-as-an-error.md)
+- [A gateway that heard only a stray coordinator for two seconds joined its fleet](bug-stray-captures-gateway.md)
 - [The backup rolled back whatever archive was at the copy's place, a live one too, and ended with 0](bug-suspects-backup-overwrites-newer-archive.md)
 - [The collector deleted a backup's runs in favour of a merged run that the archive lacked](bug-suspects-collector-deletes-restored-runs.md)
 - [A burst of ordinary forks filled the disk budget with abandoned tips, and the tip stopped for good](bug-suspects-fork-burst-stops-the-tip.md)
