@@ -119,6 +119,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |
+| [Contradictions in the manual](contradictions.md) | Where two pages of 0.5.0 disagreed, and whether the page or the product was mended. |
 
 ## Bugs
 
@@ -209,6 +210,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [With the archive at 2.2 s a request, a restarted coordinator never founded](bug-core5-slow-archive-never-founds.md)
 - [After two nodes were replaced, the third lost its disk and never rejoined](bug-core5-wiped-node-never-learns-moves.md)
 - [One damaged record stopped every founding, or every later record](bug-core6-damaged-record.md)
+- [Three outages after a restore](bug-core6-restores-and-moves.md)
 - [A WebSocket's calls got no reply while its server was stopping](bug-draining-websocket-drops-calls.md)
 - [Any blob transaction on anvil stopped the follower for good](bug-ethereum-anvil-blob-stops-follower.md)
 - [A batch's calls to the upstream node shared one deadline](bug-ethereum-batch-shares-one-deadline.md)

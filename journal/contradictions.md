@@ -9,7 +9,7 @@ on real processes, and *read* means in the code and its tests.
 | 2 | A hash with other content gets 409; a reused one could be taken | run | [Fixed](bug-record-k1-reused-hash.md), also [through an outage](bug-feed3-old-fleet-stops-without-archive.md). |
 | 3 | A refusal is prompt; one could take 4 s | | This is overload: see [late refusals](bug-cold-start-refuses-late.md). |
 | 4 | No request fails while a replica is well; some did under overload | | See [overload](bug-overload-fails-requests.md). |
-| 5 | All history stays queryable; some was refused once it outgrew the disks | | The same. |
+| 5 | All history stays queryable; some was refused once it outgrew the disks | | What the archive cannot serve is refused, and [merges now keep up](bug-merges-fall-behind.md). |
 | 6 | One request and tip give the same bytes; `eth_call` was an error or a result | run | [Fixed](bug-missing-method-names-block.md), except for those calls' own replies in a mixed batch. |
 | 7 | Every response names its block; a WebSocket's replies do not | run | A frame has no headers, and strict clients reject any added member, so no reply can. The pages now say so, and how a batch learns its block. |
 | 8 | An answer is made in full first; one over 16 MiB is sent as it is made | read | It [no longer stops short](bug-record-k20-result-stops-short.md). The API's page now names the parts. |
