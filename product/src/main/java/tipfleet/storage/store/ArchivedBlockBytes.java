@@ -84,13 +84,15 @@ final class ArchivedBlockBytes implements ByteSource {
                 return CompletableFuture.completedFuture(cached);
             }
             long deadlineNanos = System.nanoTime() + SlowReads.timeLeft().toNanos();
-            return Parallel.start(range, _ -> {
-                byte[] bytes = turns.read(deadlineNanos, timeout -> read(block, position, length, timeout));
-                if (length <= LEAST_READ_BYTES) {
-                    recent.put(range, bytes);
-                }
-                return bytes;
-            });
+            return Parallel.start(
+                    range, _ -> turns.read(deadlineNanos, timeout -> read(block, position, length, timeout)));
+        }
+
+        /** Only for bytes that a reader is about to check. A read ahead that nobody uses could otherwise leave damage here. */
+        private void remember(BlockInfo block, long position, byte[] bytes) {
+            if (bytes.length <= LEAST_READ_BYTES) {
+                recent.asMap().putIfAbsent(new Range(block.hash(), position, bytes.length), bytes);
+            }
         }
 
         private byte[] read(BlockInfo block, long position, int length, Duration timeout) throws IOException {
@@ -133,7 +135,9 @@ final class ArchivedBlockBytes implements ByteSource {
             throw new NotCoveredException();
         }
         try {
-            System.arraycopy(Parallel.await(span.bytes()), (int) (position - span.position()), into, 0, into.length);
+            byte[] bytes = Parallel.await(span.bytes());
+            reads.remember(block, span.position(), bytes);
+            System.arraycopy(bytes, (int) (position - span.position()), into, 0, into.length);
         } catch (IOException e) {
             throw new HistoryUnavailableException(
                     "cannot read block " + block + " in the archive: " + e.getMessage(), e);
