@@ -22,7 +22,7 @@ them all. It also means that "proved" never has to be taken back.
 
 **A gap in the first fix.** Where release 0.5.0 had founded a generation, no lineage said what was common, and the sealed entries were believed if the last one agreed. So a folder from before
 a restore by that release could serve content that had been corrected since. Such a folder now starts from the archive, unless the two chains share an unsettled block's registration.
-Without that exception, a power cut in the middle of an upgrade would reset every upgraded replica at once. `FolderProofTest` has both cases. A folder whose file `chain` is lost is still judged by its last sealed entry and the later ones.
+Without that exception, a power cut in the middle of an upgrade would reset every upgraded replica at once. `FolderProofTest` has both cases. A folder whose file `chain` is lost is still judged by its last sealed entry and the later ones, as a case there shows that is expected to fail. Resetting every such folder would close that, at the cost of a cold start, and has not been tried.
 
 **Rejected.** Comparing only the last entry misses corrected content. A running digest of the log has no start in a fleet of 0.5.0, and old nodes would drop it
 midway. Resetting every folder that had missed a founding would send most of a fleet to the archive after a power cut.

@@ -10,4 +10,4 @@ result under the same name.
 **What remains.** A batch that mixes them with other calls keeps its name, since the other results need it and a gateway proves them by
 it. Those results are the same everywhere, and only the pinned calls' replies differ.
 
-**Test.** `EnvelopeTest.theLackOfAMethodThatAnUpstreamNodeAnswersAtTheTipNamesNoBlock`.
+**Test.** `EnvelopeTest.theLackOfAMethodThatAnUpstreamNodeAnswersAtTheTipNamesNoBlock`. `norDoesABatchNameABlockBesideThatLack` shows what remains, and is expected to fail.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.serving.api.RpcHandler.Reply;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 class EnvelopeTest {
@@ -158,6 +159,16 @@ class EnvelopeTest {
         assertThat(rpc.post(call).namesBlock()).isFalse();
         assertThat(rpc.post("[" + call + "," + request("eth_chainId", "") + "]").namesBlock())
                 .isTrue();
+    }
+
+    @Test
+    void norDoesABatchNameABlockBesideThatLack() {
+        String batch = "[" + request("eth_call", "{},'latest'") + "," + request("eth_chainId", "") + "]";
+
+        boolean differsFromAGatewaysAnswer = rpc.post(batch).namesBlock()
+                && rpc.reply(batch).at("/0/error/code").intValue(0) == -32601;
+
+        KnownIssue.shows(() -> assertThat(differsFromAGatewaysAnswer).isFalse());
     }
 
     @Test
