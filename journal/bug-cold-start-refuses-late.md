@@ -40,6 +40,9 @@ right, and could not cure this.
 - On two cores `ChaosIT` still fails two of its three cases, with waits of up to 2.3 s. In like runs the fronts' own part was at most 1.94 s, but for 2.3 s at a replica whose disk had hung.
 - A model that tested these fixes with a client of its own, on three busy cores, saw a cold front take 2.3 s over a wave of 1,000 connections, and 4.15 s over 3,000.
 
+**Lack of cores is not shown to be the whole cause.** With both fixes, seed 90517 was run once on 32 cores that nothing else used, and still ended with 1. One wait was 2.02 s, and 3,667 requests failed with no excuse.
+Those listed came in short bursts, two of them about 15 s after a power loss of every node. They were not traced.
+
 Deadlines are kept by the starved threads themselves, and a process cannot raise its own priority.
 
 **Tests.** `RequestsTest` for the client. `StarvedFrontIT.aFleetThatStartsColdOnFewCoresRefusesWithinTwoSeconds` shows what stays, as a known issue. It runs only with `-Doverload=true`.
