@@ -42,7 +42,7 @@ final class Tools {
             return builder.start();
         } catch (IOException e) {
             throw new SetupException(
-                    "cannot run %s; fault runs need util-linux, iproute2, nftables, faketime and bindfs: %s"
+                    "cannot run %s; fault runs need util-linux, iproute2, nftables and bindfs: %s"
                             .formatted(builder.command().getFirst(), e.getMessage()),
                     e);
         }

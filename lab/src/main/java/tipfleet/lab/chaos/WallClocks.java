@@ -8,15 +8,29 @@ import java.time.Duration;
 import java.util.Map;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.runtime.os.DurableFiles;
+import tipfleet.runtime.os.SetupException;
 
 /** Steps a node's wall clock, as a time daemon or an operator might, through libfaketime. Monotonic clocks run on. */
-final class WallClocks {
+public final class WallClocks {
+    /**
+     * For LD_PRELOAD, where the loader fills in $LIB. The {@code faketime} command is no use: it fails if a killed node had its process id, and
+     * so left a semaphore of that name. The library alone does not mind one.
+     */
+    public static final String LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
     private final Path directory;
-    private final String library;
 
     WallClocks(Path directory) throws IOException, InterruptedException {
         this.directory = Files.createDirectories(directory);
-        library = Tools.run("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD");
+        requireLibrary();
+    }
+
+    /** The loader only warns of a library that is missing, and every clock would then stay right. */
+    public static void requireLibrary() throws IOException, InterruptedException {
+        String year = Tools.run("env", "LD_PRELOAD=" + LIBRARY, "FAKETIME=2001-06-01 00:00:00", "date", "+%Y");
+        if (!year.equals("2001")) {
+            throw new SetupException("wrong clocks need libfaketime, at " + LIBRARY + ": " + year);
+        }
     }
 
     /** What the node's process needs in its environment. The library looks at the node's file once a second. */
@@ -26,7 +40,7 @@ final class WallClocks {
             set(node, Duration.ZERO);
         }
         return Map.of(
-                "LD_PRELOAD", library,
+                "LD_PRELOAD", LIBRARY,
                 "FAKETIME_TIMESTAMP_FILE", directory.resolve(node.id()).toString(),
                 "FAKETIME_CACHE_DURATION", "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC", "1",

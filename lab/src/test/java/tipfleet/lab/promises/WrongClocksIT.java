@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.lab.chaos.WallClocks;
 import tipfleet.lab.promises.HandLedger.Block;
 
 /**
@@ -108,9 +109,7 @@ class WrongClocksIT {
     }
 
     private void restartWith(String node, Map<String, String> clock) throws IOException, InterruptedException {
-        String library = Launcher.run(new ProcessBuilder("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"))
-                .out()
-                .strip();
+        WallClocks.requireLibrary();
         fleet.kill(node);
         fleet.restart(node, builder -> {
             if (fleet.ids("coordinator").contains(node)) {
@@ -119,7 +118,13 @@ class WrongClocksIT {
             builder.environment().putAll(clock);
             // Without this fix, a JVM's timed waits on the faked monotonic clock never end.
             builder.environment()
-                    .putAll(Map.of("LD_PRELOAD", library, "NO_FAKE_STAT", "1", "FAKETIME_FORCE_MONOTONIC_FIX", "1"));
+                    .putAll(Map.of(
+                            "LD_PRELOAD",
+                            WallClocks.LIBRARY,
+                            "NO_FAKE_STAT",
+                            "1",
+                            "FAKETIME_FORCE_MONOTONIC_FIX",
+                            "1"));
         });
         awaitReady(node);
     }
