@@ -26,6 +26,7 @@ import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.BackgroundLoop;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
@@ -78,12 +79,12 @@ public final class FeedNode implements AutoCloseable {
                 network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));
 
         SettledHashes hashes = new SettledHashes(data.resolve("hashes"), archive);
-        resources.add(new HashIndexer(registrar, hashes));
+        resources.add(new BackgroundLoop("indexer", new HashIndexer(registrar, hashes)::round));
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, hashes, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
-        SpoolArchiver archiver =
-                resources.add(new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current));
+        SpoolArchiver archiver = new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current);
+        resources.add(new BackgroundLoop("archiver", archiver::round));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver, hashes);

@@ -12,15 +12,14 @@ import tipfleet.ingest.feed.Spool.Duty;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.runtime.os.Lifecycle;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
 
 /**
- * Sweeps the spool, and uploads each block once it is served, on a thread of its own. Uploading sooner would compete with
- * the relay for the feed's link, and leave blocks in the archive that no tip ever had.
+ * Sweeps the spool, and uploads each block once it is served. Uploading sooner would compete with
+ * the relay for the feed's link, and leave blocks in the archive that no tip ever had. One thread calls {@link #round}.
  */
-final class SpoolArchiver implements AutoCloseable {
+final class SpoolArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolArchiver.class);
     private static final Duration REST = Duration.ofMillis(100);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -35,7 +34,6 @@ final class SpoolArchiver implements AutoCloseable {
     private final ArchivedBlocks archive;
     private final OldBlocks oldBlocks;
     private final Supplier<@Nullable Chain> chain;
-    private final Thread thread;
     private volatile int backlog;
     private boolean away;
 
@@ -45,7 +43,6 @@ final class SpoolArchiver implements AutoCloseable {
         this.archive = archive;
         this.oldBlocks = oldBlocks;
         this.chain = chain;
-        thread = Thread.ofPlatform().name("archiver").daemon().start(Lifecycle.orCrash(this::run));
     }
 
     /** How many blocks wait for the archive. */
@@ -53,25 +50,17 @@ final class SpoolArchiver implements AutoCloseable {
         return backlog;
     }
 
-    @Override
-    public void close() {
-        thread.interrupt();
-    }
-
-    private void run() {
-        try {
-            while (true) {
-                Chain current = chain.get();
-                List<Due> due = current == null ? List.of() : spool.sweep(current);
-                backlog = current == null ? backlog : due.size();
-                Thread.sleep(current == null || due.isEmpty() ? REST : uploadSome(due, current));
-            }
-        } catch (InterruptedException e) {
-            LOG.debug("the feed is stopping");
-        }
-    }
-
     /** Returns how long to rest. */
+    Duration round() throws InterruptedException {
+        Chain current = chain.get();
+        if (current == null) {
+            return REST;
+        }
+        List<Due> due = spool.sweep(current);
+        backlog = due.size();
+        return due.isEmpty() ? REST : uploadSome(due, current);
+    }
+
     private Duration uploadSome(List<Due> all, Chain current) throws InterruptedException {
         // The replicas may be away, and no served block should wait for them.
         List<Due> served =

@@ -8,40 +8,23 @@ import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Hash;
 
 /**
- * Posts again the kept blocks that the fleet says it lacks. It does that on a thread of its own, since the stream's may be waiting
+ * Posts again the kept blocks that the fleet says it lacks. It needs a thread of its own, since the stream's may be waiting
  * for the very tip that the missing block holds up.
  */
-final class Reposter implements AutoCloseable {
+final class Reposter {
     private static final Logger LOG = LoggerFactory.getLogger(Reposter.class);
     private static final Duration POLL = Duration.ofMillis(250);
 
     private final FeedClient client;
     private final KeptPosts kept;
-    private final Thread thread;
 
     Reposter(FeedClient client, KeptPosts kept) {
         this.client = client;
         this.kept = kept;
-        thread = Thread.ofPlatform().name("reposter").daemon().start(this::run);
     }
 
-    @Override
-    public void close() {
-        thread.interrupt();
-    }
-
-    private void run() {
-        try {
-            while (true) {
-                Thread.sleep(POLL);
-                repostMissing();
-            }
-        } catch (InterruptedException e) {
-            LOG.debug("the stream has ended");
-        }
-    }
-
-    private void repostMissing() throws InterruptedException {
+    /** Returns how long to rest. */
+    Duration round() throws InterruptedException {
         try {
             if (!kept.isEmpty()) {
                 LedgerView ledger = client.ledger();
@@ -53,6 +36,7 @@ final class Reposter implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("cannot look for blocks that the fleet has lost; will keep trying: {}", e.getMessage());
         }
+        return POLL;
     }
 
     /** One that fails must not keep the others out. */

@@ -14,6 +14,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.BackgroundLoop;
 import tipfleet.storage.blockjson.BlockJson;
 
 /**
@@ -41,7 +42,7 @@ public final class StreamPublisher implements AutoCloseable {
     private final boolean stageOnly;
     private final Consumer<Receipt> receipts;
     private final KeptPosts kept = KeptPosts.withinThisMachinesRoom();
-    private final Reposter reposter;
+    private final BackgroundLoop reposter;
     private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private @Nullable Held held;
     private byte[] lastJson = new byte[0];
@@ -51,7 +52,7 @@ public final class StreamPublisher implements AutoCloseable {
         this.client = client;
         this.stageOnly = stageOnly;
         this.receipts = receipts;
-        reposter = new Reposter(client, kept);
+        reposter = new BackgroundLoop("reposter", new Reposter(client, kept)::round);
     }
 
     public void publish(Block block) throws IOException, InterruptedException {

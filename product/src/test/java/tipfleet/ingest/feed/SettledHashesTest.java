@@ -49,10 +49,7 @@ class SettledHashesTest {
         bucket.setAway(true);
         for (int count = 1; count <= 300; count++) {
             settle(0, count);
-            if (count % 37 == 0) {
-                restart();
-            }
-            hashes.extend(chain());
+            extend(count % 37 == 0);
 
             assertThat(hashes.rulesOut(FRESH, chain())).isTrue();
         }
@@ -61,13 +58,11 @@ class SettledHashesTest {
 
     @Test
     void aFeedThatWasDownDuringAnOutageGoesOnIfTheChainRemembersAllThatItLacks() throws IOException {
-        settleAndArchive(0, 140);
-        hashes.extend(chain());
+        index(140);
         bucket.setAway(true);
         settle(0, 128 + 64);
 
-        restart();
-        hashes.extend(chain());
+        extend(true);
 
         assertKnowsTheLog();
     }
@@ -88,8 +83,7 @@ class SettledHashesTest {
 
     @Test
     void anIndexThatIsBehindTheChainVouchesForNothing() throws IOException {
-        settleAndArchive(0, 128);
-        hashes.extend(chain());
+        index(128);
 
         settle(0, 128 + 63);
         assertThat(hashes.rulesOut(FRESH, chain())).isTrue();
@@ -100,8 +94,7 @@ class SettledHashesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void entriesThatARestoreReplacedAreReadAgainThoughTheLastAgrees(boolean restarts) throws IOException {
-        settleAndArchive(0, 320);
-        hashes.extend(chain());
+        index(320);
         log.subList(100, 320).clear();
         lineage = List.of(new GenerationStart(1, 9, 100));
         generation = 9;
@@ -109,10 +102,7 @@ class SettledHashesTest {
         settleAndArchive(0, 330);
         assertThat(hashes.rulesOut(log.get(150).block().hash(), chain())).isFalse();
 
-        if (restarts) {
-            restart();
-        }
-        hashes.extend(chain());
+        extend(restarts);
 
         assertKnowsTheLog();
     }
@@ -120,15 +110,11 @@ class SettledHashesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFileOfAnotherHistoryUnderTheSameGenerationIsNotBelieved(boolean restarts) throws IOException {
-        settleAndArchive(0, 320);
-        hashes.extend(chain());
+        index(320);
         log.subList(100, 320).clear();
         settleAndArchive(1, 500);
 
-        if (restarts) {
-            restart();
-        }
-        hashes.extend(chain());
+        extend(restarts);
 
         assertKnowsTheLog();
     }
@@ -136,8 +122,7 @@ class SettledHashesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDamagedOrLostFileVouchesForNothingAndIsMended(boolean lost) throws IOException {
-        settleAndArchive(0, 320);
-        hashes.extend(chain());
+        index(320);
         Path file = folder.resolve("hashes");
         byte[] content = Files.readAllBytes(file);
         content[content.length / 2] ^= 1;
@@ -150,6 +135,18 @@ class SettledHashesTest {
         hashes.extend(chain());
 
         assertKnowsTheLog();
+    }
+
+    private void index(int count) throws IOException {
+        settleAndArchive(0, count);
+        hashes.extend(chain());
+    }
+
+    private void extend(boolean afterARestart) throws IOException {
+        if (afterARestart) {
+            restart();
+        }
+        hashes.extend(chain());
     }
 
     private void assertKnowsTheLog() {
