@@ -21,10 +21,17 @@ restart of the feed. Three reused hashes got 503, 409 and 409. Each is one run.
 **Rejected.** A filter that replicas never evict would break their disk budget, and still has a false positive in every few hundred blocks.
 A table in the feed's heap would grow for ever. The file is read whole instead, and only when no replica has answered in 100 ms.
 
-**Cost.** 131 MB of the feed's disk a year. A new feed reads the whole settled log from the archive once, in the background.
+**Cost.** 143 MB of the feed's disk a year. A new feed reads the whole settled log from the archive once, in the background.
 
-**What remains.** A feed that is new, or was down for 64 blocks before the outage began, cannot complete its index until the archive is back.
-If that is true of every feed, and no replica can vouch, nobody has the old hashes.
+**A feed that was down.** A later model saw that the file held only whole pages of 64 entries, and the chain remembers 64. So if even two blocks settled after a lone feed had died,
+it could need the archive. A page is now 16 entries, and 49 blocks may settle. With every feed down, only those that were ahead of the tip can.
+
+**What remains.** The archive is away, the replicas have evicted old headers, and every feed that saw the recent blocks has lost its disk or is down.
+If the feeds that are left are new, the old hashes exist only in the archive, so no fix is possible. Taking the block on trust could give one hash to two blocks.
+
+A feed that missed more than 49 blocks has the old hashes, and the replicas have the newer ones. Two ways to join them were studied, and neither was built. A replica's `/v1/settled` gives no sealed entry,
+since runs are sorted by hash. Asking a replica about the newer runs alone would work. But after a start the feed must first prove that its file is of this history, and for that it needs the
+entry at which the file ends, which is sealed too.
 
 **Tests.** `SettledHashesTest` and `FeedNodeTest.aNewBlockIsTakenThoughTheArchiveIsAwayAndNoReplicaHasAllOfHistory`. For what remains,
 `aFeedThatLosesItsDiskWhileTheArchiveIsAwayTakesANewBlockThatNoReplicaVouchesFor` is expected to fail.

@@ -29,18 +29,24 @@ import tipfleet.storage.history.ArchivedLog;
 
 /**
  * An 8-byte fingerprint of every hash in the settled log, in one file, so that the feed can call a hash new while the archive is away
- * and the replicas have evicted old headers. A look-up reads the whole file, which grows by 131 MB in a year of 2 s blocks.
+ * and the replicas have evicted old headers. A look-up reads the whole file, which grows by 143 MB in a year of 2 s blocks.
  *
  * <p>It says "new" only if it has read a sound fingerprint for every entry that the chain has forgotten. A restore may replace
  * entries, so each page names the version of the chain whose log the file held up to that page. One thread calls {@link #extend}, and
  * any may look up.
  */
 final class SettledHashes {
+    /**
+     * A restart forgets up to 15 entries that fill no page, and the chain remembers 64. So the feed needs no archive unless over 49
+     * blocks settle while it is down.
+     */
+    private static final int PAGE_ENTRIES = 16;
+
     private static final byte FORMAT = 1;
     private static final int FINGERPRINTS_AT = 1 + Long.BYTES;
-    private static final int PAYLOAD_BYTES = FINGERPRINTS_AT + LogPage.ENTRIES * Long.BYTES;
+    private static final int PAYLOAD_BYTES = FINGERPRINTS_AT + PAGE_ENTRIES * Long.BYTES;
     private static final int PAGE_BYTES = ChecksummedFrames.frame(new byte[PAYLOAD_BYTES]).length;
-    private static final int PAGES_AT_ONCE = 256;
+    private static final int PAGES_AT_ONCE = 1_024;
     private static final Shards UNSALTED = new Shards(0);
 
     /** The file's first pages are known to be of that chain's log. */
@@ -95,14 +101,14 @@ final class SettledHashes {
         long pages = known == null || damaged || !continues(chain, known.chain()) ? prove(chain, log) : known.pages();
         proof = new Proof(chain, pages);
         while (true) {
-            long next = pages * LogPage.ENTRIES + nextPage.size();
-            if (nextPage.size() == LogPage.ENTRIES) {
+            long next = pages * PAGE_ENTRIES + nextPage.size();
+            if (nextPage.size() == PAGE_ENTRIES) {
                 write(pages, chain);
                 nextPage.clear();
                 proof = new Proof(chain, ++pages);
             } else if (next < chain.settledCount()) {
                 log.from(next).stream()
-                        .limit(LogPage.ENTRIES - nextPage.size())
+                        .limit(PAGE_ENTRIES - nextPage.size())
                         .forEach(entry -> nextPage.add(entry.block().hash()));
             } else {
                 return;
@@ -112,7 +118,7 @@ final class SettledHashes {
 
     private static long lacking(Proof known, Chain chain) {
         boolean sameLog = continues(chain, known.chain()) || continues(known.chain(), chain);
-        return Math.max(0, LogPage.firstRemembered(chain) - (sameLog ? known.pages() * LogPage.ENTRIES : 0));
+        return Math.max(0, LogPage.firstRemembered(chain) - (sameLog ? known.pages() * PAGE_ENTRIES : 0));
     }
 
     /** Two histories may have one generation number, so the chains must also show an entry in common. */
@@ -132,7 +138,7 @@ final class SettledHashes {
         }
         Walk whole = walk(Long.MAX_VALUE, _ -> false);
         long shared = whole.last() == null ? 0 : sharedEntries(whole.last().getLong(1), chain);
-        Walk common = walk(Math.min(whole.pages(), shared / LogPage.ENTRIES), _ -> false);
+        Walk common = walk(Math.min(whole.pages(), shared / PAGE_ENTRIES), _ -> false);
         long pages =
                 common.last() == null || endsAsInLog(common.last(), common.pages(), chain, log) ? common.pages() : 0;
         try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
@@ -154,7 +160,7 @@ final class SettledHashes {
     private static boolean endsAsInLog(ByteBuffer lastPage, long pages, Chain chain, ArchivedLog log)
             throws IOException {
         long last = lastPage.getLong(PAYLOAD_BYTES - Long.BYTES);
-        long count = pages * LogPage.ENTRIES;
+        long count = pages * PAGE_ENTRIES;
         return chain.recentSettled().stream()
                         .anyMatch(next -> next.sequence() == count
                                 && UNSALTED.point(next.block().parent()) == last)
@@ -170,7 +176,7 @@ final class SettledHashes {
             }
             Channels.newOutputStream(out.position(number * PAGE_BYTES)).write(ChecksummedFrames.frame(page.array()));
             // Older pages can be read from the archive again. The newest may be needed just when that is away.
-            if ((number + 2) * LogPage.ENTRIES > LogPage.firstRemembered(chain)) {
+            if ((number + 2) * PAGE_ENTRIES > LogPage.firstRemembered(chain)) {
                 out.force(false);
             }
         }

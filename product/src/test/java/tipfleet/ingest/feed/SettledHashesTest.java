@@ -67,6 +67,18 @@ class SettledHashesTest {
         assertKnowsTheLog();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 15, 63, 127, 128, 143, 191})
+    void aLoneFeedThatDiedBeforeAnOutageGoesOnThoughItsLastBlocksSettledMeanwhile(int indexed) throws IOException {
+        index(indexed);
+        settleAndArchive(0, indexed + 49);
+        bucket.setAway(true);
+
+        extend(true);
+
+        assertKnowsTheLog();
+    }
+
     @Test
     void aNewFeedVouchesForNothingUntilItHasReadTheArchive() throws IOException {
         settleAndArchive(0, 20_000);
