@@ -104,6 +104,18 @@ class OrdinaryHostsIT {
         assertThat(Long.parseLong(heap.group(1)) >> 20).isEqualTo(mebibytes);
     }
 
+    @Test
+    void theJvmsWarningsStayOutOfWhatAToolPrints() throws Exception {
+        ProcessBuilder command = Launcher.command("export", "--version");
+        // No message has all of these tags, and the JVM warns of that.
+        Launcher.addJvmOptions(command, "-Xlog:gc+jni+cds=warning:stderr");
+
+        Launcher.Result result = Launcher.run(command);
+
+        assertThat(result.out()).startsWith("tipfleet ").hasLineCount(1);
+        assertThat(result.err()).contains("[warning]");
+    }
+
     /** The internal port of a coordinator that never answers. */
     private ServerSocket listen(String address) throws IOException {
         ServerSocket socket = new ServerSocket(port + 4, 50, InetAddress.getByName(address));
