@@ -30,13 +30,21 @@ public record Placement(boolean staged, @Nullable Hash after, Finality finality,
         return new Placement(true, head, Finality.NONE, true);
     }
 
+    /** Whether it names that block as the head, and says whether the ledger stands on it. A publisher needs no file for that. */
+    public boolean reportsOn(Hash block) {
+        return current && block.equals(after);
+    }
+
     public Placement onlyAfter(@Nullable Hash head) {
         return new Placement(staged, head, finality, current);
     }
 
-    /** How to post the blocks below this one, when a branch is posted whole. Safe and finalized come only with the last. */
+    /**
+     * How to post the blocks below this one, when a branch is posted whole. Safe and finalized come only with the last. Each names the
+     * head to replace, which tells a late branch from a fork that is too deep.
+     */
     public Placement forAncestors() {
-        return STAGED.with(new Finality(null, null, finality.stateFrom()));
+        return new Placement(true, after, new Finality(null, null, finality.stateFrom()));
     }
 
     public Placement with(Finality marks) {

@@ -182,7 +182,7 @@ public final class Coordinator {
                         leader.fleet().members(),
                         now);
             case FromFeed.Register post -> {
-                feeds.registering(link, post.block(), now);
+                feeds.registering(link, post, now);
                 effects.propose(
                         leader.term(),
                         posts.command(post, log.chain(), leader.fleet().members()));

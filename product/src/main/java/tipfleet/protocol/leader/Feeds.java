@@ -117,12 +117,14 @@ final class Feeds {
         }
     }
 
-    /** A feed has stored a block before it asks to register it. */
-    void registering(Outbox<ToFeed> link, BlockInfo block, long now) {
+    /** A feed has stored a block before it asks to register it, unless that is only a report on the head. */
+    void registering(Outbox<ToFeed> link, FromFeed.Register post, long now) {
         Subscriber feed = subscribers.get(link);
         if (feed != null) {
             heard(feed, now);
-            feed.digests.add(block.digest());
+            if (!post.placement().reportsOn(post.block().hash())) {
+                feed.digests.add(post.block().digest());
+            }
         }
     }
 

@@ -283,6 +283,22 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void aReportOnTheHeadIsNoCopyOfIt() {
+        serveNext();
+        second.leave();
+        publish();
+        fromFeed(feed, new FromFeed.Heartbeat(List.of()));
+        first.holdAll();
+
+        fromFeed(feed, new FromFeed.Register(head, Placement.leaving(head.hash())));
+        fromFeed(feed, new FromFeed.Register(head, Placement.inPlaceOf(head.hash())));
+        assertThat(chain().epoch()).isEqualTo(1);
+
+        fromFeed(feed, new FromFeed.Register(head, Placement.STAGED));
+        assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
+    @Test
     void aNewLeaderForgetsTheNamesThatItsPredecessorSawGo() {
         second.leave();
         term = TERM + 1;
