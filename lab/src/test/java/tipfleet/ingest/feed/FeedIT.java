@@ -2,9 +2,16 @@ package tipfleet.ingest.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.HeadReport;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
@@ -26,6 +34,7 @@ import tipfleet.storage.blockfile.RandomBlocks;
 /** The feed among real processes: it keeps nothing that cannot be rebuilt. */
 @Timeout(180)
 class FeedIT {
+    private static final Duration EVENTUALLY = Duration.ofSeconds(60);
 
     @TempDir
     Path directory;
@@ -80,6 +89,32 @@ class FeedIT {
         assertThat(feed.publish(first).status()).isEqualTo(Receipt.Status.TIP);
         assertThatThrownBy(() -> feed.publish(reused)).hasMessageContaining("conflicting_block");
         assertThat(feed.ledger().head()).isEqualTo(head.header());
+    }
+
+    @Test
+    void aReportedAlarmOutlastsItsPublisherAndEveryProcessOfTheFleet() throws Exception {
+        feed.report(new HeadReport(first.hash(), true));
+        fleet.nodes().forEach(LocalNode::kill);
+        fleet.startAll();
+
+        assertThat(ledgerLostInNextAnswer()).isTrue();
+
+        feed.report(new HeadReport(first.hash(), false));
+        await().atMost(EVENTUALLY).until(() -> !ledgerLostInNextAnswer());
+    }
+
+    private boolean ledgerLostInNextAnswer() {
+        URI tip = fleet.nodes(Role.REPLICA).getFirst().url().resolve("/v1/tip");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return await().atMost(EVENTUALLY)
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(
+                            () -> http.send(HttpRequest.newBuilder(tip).build(), BodyHandlers.discarding()),
+                            answer -> answer.statusCode() == 200)
+                    .headers()
+                    .firstValue("Ledger-Lost")
+                    .isPresent();
+        }
     }
 
     /** The replicas must be dead, since a block that is pushed to a paused one waits in its socket. */

@@ -800,6 +800,19 @@ class FeedNodeTest {
         assertThat(coordinator.alarms).as("and so does a return to an ancestor").hasValue(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void everyBlockOfALateBranchNamesTheHeadThatItWasToReplaceAndRaisesNoAlarm(int length) throws Exception {
+        serve(8);
+
+        assertRefused(
+                () -> client.publishBranch(line(first, length), Placement.HEAD.onlyAfter(first.hash())),
+                409,
+                "head_moved");
+
+        assertThat(coordinator.alarms).hasValue(0);
+    }
+
     @Test
     void aReportOnTheHeadRaisesTheAlarmWithNoBlock() throws Exception {
         client.report(new HeadReport(first.hash(), false));

@@ -169,11 +169,11 @@ final class ForkGuard {
             }
         }
 
-        /** Whether the head stands still, and no node is on another branch. */
+        /** Whether the head stands still, and every node has said that it is on no other branch. */
         boolean headRests() {
             synchronized (ForkGuard.this) {
                 Sighting now = requireNonNull(last);
-                return headIsStill(now) && witnesses.stream().noneMatch(any -> any.isElsewhere(now.fleetHead()));
+                return headIsStill(now) && witnesses.stream().allMatch(each -> each.isOnBranchOf(now.fleetHead()));
             }
         }
 
@@ -195,6 +195,10 @@ final class ForkGuard {
 
         private boolean lacks(BlockHeader head) {
             return last != null && last.fleetHead().equals(head) && last.stance() != Stance.HAS_HEAD;
+        }
+
+        private boolean isOnBranchOf(BlockHeader head) {
+            return last != null && last.fleetHead().equals(head) && last.stance() != Stance.ELSEWHERE;
         }
 
         private boolean isElsewhere(BlockHeader head) {

@@ -29,7 +29,7 @@ public final class BranchPoster {
     /** Stages a piece that is not the last. */
     public Receipt add(Piece piece) throws IOException, InterruptedException {
         try {
-            return piece.post(last.forAncestors());
+            return piece.post(last.forAncestors().onlyAfter(after));
         } catch (RefusedException e) {
             if (last.staged() || !e.code().equals("too_many_staged")) {
                 throw e;

@@ -35,7 +35,15 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         this(maxAhead, maxStagedBytes, EDITION);
     }
 
+    /** A fork that is too deep raises an alarm. But one that names an earlier head was decided on long ago, and is only late. */
     public Verdict judge(Chain chain, BlockInfo block, Placement placement) {
+        Verdict verdict = judgeInOrder(chain, block, placement);
+        // The leader makes a post name its own block so that release 0.5.0 refuses it.
+        boolean late = namesAnotherHead(chain, placement) && !block.hash().equals(placement.after());
+        return verdict == Verdict.FORK_TOO_DEEP && edition > 0 && late ? Verdict.HEAD_MOVED : verdict;
+    }
+
+    private Verdict judgeInOrder(Chain chain, BlockInfo block, Placement placement) {
         BlockInfo known = chain.known(block.hash());
         if (known != null && !known.equals(block)) {
             return Verdict.CONFLICTING_BLOCK;
@@ -51,7 +59,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
             return refusal;
         } else if (placement.staged()) {
             return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
-        } else if (placement.after() != null && !chain.isHead(placement.after())) {
+        } else if (namesAnotherHead(chain, placement)) {
             return Verdict.HEAD_MOVED;
         }
         return chain.forks(block) && abandonedTips(chain) >= MAX_ABANDONED_TIPS
@@ -98,6 +106,11 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
                 && block.height() - 2 <= root.height();
     }
 
+    /** Whether a block that is registered in that way ends the alarm. A staged one leaves the dead head where it is. */
+    public boolean endsAlarm(Placement placement) {
+        return edition == 0 || !placement.staged();
+    }
+
     /** Whether the post says that the ledger stands on the head. */
     public boolean confirmsHead(Chain chain, BlockInfo block, Placement placement) {
         return edition > 0 && namesHead(chain, placement) && chain.isHead(block.hash());
@@ -109,6 +122,10 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
                 && !placement.staged()
                 && placement.after() != null
                 && chain.isHead(placement.after());
+    }
+
+    private static boolean namesAnotherHead(Chain chain, Placement placement) {
+        return placement.after() != null && !chain.isHead(placement.after());
     }
 
     /** A dropped block that asks for nothing new is a late repeat. Any other post on its branch is a fork. */

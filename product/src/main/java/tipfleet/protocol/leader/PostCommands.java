@@ -6,6 +6,7 @@ import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
@@ -32,11 +33,19 @@ final class PostCommands {
         long room = stagingRoom(replicas);
         if (PostRules.bar(chain, post.block()) != null) {
             // A node of 0.5.0 knows no bar, and its chain would part from ours. It refuses the post on these terms.
-            placement = placement.onlyAfter(post.block().hash());
+            placement = namesEarlierHead(chain, placement)
+                    ? placement
+                    : placement.onlyAfter(post.block().hash());
             room = 0;
         }
         return new Command.RegisterBlock(
                 post.block(), placement, maxAhead, room, PostRules.EDITION, post.request(), post.checkedSettled());
+    }
+
+    /** No block is the head twice, so such a post is refused whatever is logged before it. */
+    private static boolean namesEarlierHead(Chain chain, Placement placement) {
+        Hash after = placement.after();
+        return after != null && chain.known(after) != null && chain.findStaged(after) == null && !chain.isHead(after);
     }
 
     /**

@@ -36,8 +36,8 @@ public final class ReplicatedState {
     /**
      * The state as a value.
      *
-     * @param tooDeepFork the last block that the ledger was said to stand on and the tip cannot reach, if none has been
-     *     registered since
+     * @param tooDeepFork the last block that the ledger was said to stand on and the tip cannot reach, if none has become
+     *     the head since
      * @param startedTip the tip that {@code started} names. Release 0.5.0 drops it, and no command depends on it
      */
     public record Snapshot(
@@ -151,14 +151,15 @@ public final class ReplicatedState {
         PostRules rules = register.rules();
         Verdict verdict = rules.judge(chain, register.block(), placement);
         if (verdict == Verdict.REGISTERED) {
-            tooDeepFork = null;
+            tooDeepFork = rules.endsAlarm(placement) ? null : tooDeepFork;
             return advance(
                     placement.staged()
                             ? new ChainEvent.BlockStaged(register.block(), placement.finality())
                             : new ChainEvent.BlockRegistered(register.block(), placement.finality()));
         }
         Long checked = register.checkedSettled();
-        if (verdict == Verdict.FORK_TOO_DEEP && checked != null && checked < LogPage.firstRemembered(chain)) {
+        boolean mayBeForgotten = verdict == Verdict.FORK_TOO_DEEP || verdict == Verdict.HEAD_MOVED;
+        if (mayBeForgotten && checked != null && checked < LogPage.firstRemembered(chain)) {
             // The post was so long on its way that its block may have settled and been forgotten. A retry finds out.
             return new Outcome.NotRegistered(Verdict.TOO_FAR_AHEAD);
         }

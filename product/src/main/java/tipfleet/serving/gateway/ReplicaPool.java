@@ -44,6 +44,7 @@ final class ReplicaPool implements AutoCloseable {
     private final List<List<ReplicaLink>> openByCell = new ArrayList<>();
     private final Map<String, ReplicaLink> openById = new HashMap<>();
     private long fullSinceNanos = Timing.NEVER;
+    private boolean ledgerLost;
 
     private volatile int serving;
     private volatile Health health = Health.WELL;
@@ -83,8 +84,9 @@ final class ReplicaPool implements AutoCloseable {
         return nowNanos - fullSinceNanos > OVERLOAD_NANOS;
     }
 
+    /** As of the last check at which a replica was ready, since silence does not say that the ledger is back. */
     boolean anySaysLedgerIsLost() {
-        return links.stream().anyMatch(link -> link.isReady() && link.ledgerLost());
+        return ledgerLost;
     }
 
     /** How many replicas were ready and alive at the last check. */
@@ -152,6 +154,9 @@ final class ReplicaPool implements AutoCloseable {
                 openById.put(link.replicaId(), link);
                 openByCell.get(share.owners().cellOf(link.replicaId())).add(link);
             }
+        }
+        if (links.stream().anyMatch(ReplicaLink::isReady)) {
+            ledgerLost = links.stream().anyMatch(link -> link.isReady() && link.ledgerLost());
         }
         serving = alive;
         boolean full = alive > 0 && open.stream().noneMatch(ReplicaLink::hasRoom);

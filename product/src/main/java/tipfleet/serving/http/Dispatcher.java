@@ -65,7 +65,7 @@ final class Dispatcher {
 
     Dispatcher(PortState port, Backend backend, EventLoop loop, long maxHeldBytes) {
         this.port = port;
-        this.responses = new Responses(port.metrics, port.rpc);
+        this.responses = new Responses(port.metrics, port.rpc, backend::ledgerLost);
         this.backend = backend;
         this.writes = new WriteTurns(loop);
 
@@ -253,7 +253,6 @@ final class Dispatcher {
     }
 
     void wakeStreams() {
-        responses.setLedgerLost(backend.ledgerLost());
         List.copyOf(connections).forEach(ClientConnection::wake);
         tell(Upgrade.Event.WAKE);
         if (port.draining) {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.DateFormatter;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Date;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -46,15 +47,16 @@ final class Responses {
 
     private final QueryMetrics metrics;
     private final RpcHandler rpc;
+    private final BooleanSupplier ledgerLost;
     private final Bodies bodies = new Bodies();
     private @Nullable TipHeaders latest;
-    private boolean ledgerLost;
     private long dateSecond;
     private byte[] date = {};
 
-    Responses(QueryMetrics metrics, RpcHandler rpc) {
+    Responses(QueryMetrics metrics, RpcHandler rpc, BooleanSupplier ledgerLost) {
         this.metrics = metrics;
         this.rpc = rpc;
+        this.ledgerLost = ledgerLost;
     }
 
     /** Only an answer that was admitted just now can say "not modified", so a client's own copy never breaks P2. */
@@ -75,14 +77,6 @@ final class Responses {
         }
         ByteBuf head = begin(out, to, status).writeBytes(headers);
         end(out, to, status, answer.gzip() == null ? head : head.writeBytes(GZIP), answer.bytes());
-    }
-
-    /** While it is set, each answer says so in a header. */
-    void setLedgerLost(boolean lost) {
-        if (lost != ledgerLost) {
-            ledgerLost = lost;
-            latest = null;
-        }
     }
 
     /** In the form that the route's clients retry. A browser's EventSource gives up for good at any status but 200. */
@@ -177,8 +171,9 @@ final class Responses {
     }
 
     private TipHeaders headersOf(TipName tip) {
-        if (latest == null || !latest.tip.equals(tip)) {
-            latest = new TipHeaders(tip, ledgerLost);
+        boolean lost = ledgerLost.getAsBoolean();
+        if (latest == null || !latest.tip.equals(tip) || latest.ledgerLost != lost) {
+            latest = new TipHeaders(tip, lost);
         }
         return latest;
     }
@@ -198,6 +193,7 @@ final class Responses {
 
     private static final class TipHeaders {
         final TipName tip;
+        final boolean ledgerLost;
         final String entityTag;
         final byte[] naming;
         final byte[] tagged;
@@ -205,6 +201,7 @@ final class Responses {
 
         TipHeaders(TipName tip, boolean ledgerLost) {
             this.tip = tip;
+            this.ledgerLost = ledgerLost;
             // A URL's body is a function of the tip's block (P1), so its hash is a strong tag on every replica.
             entityTag = '"' + tip.block().hash().toString() + '"';
             String names = String.join(

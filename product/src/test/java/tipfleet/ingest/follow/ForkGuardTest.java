@@ -195,6 +195,20 @@ class ForkGuardTest {
         assertThat(other.doubtsHead()).isFalse();
     }
 
+    @Test
+    void afterARestartAnAlarmStandsUntilEveryNodeHasAnsweredAndNoneIsElsewhere() {
+        Witness other = guard.add();
+        standsOn(node, HEAD, 0);
+        standsOn(node, HEAD, 100);
+        assertThat(node.headRests()).as("the silent node may have raised it").isFalse();
+
+        sees(other, block('a', 11), Stance.ELSEWHERE, 100);
+        assertThat(node.headRests()).isFalse();
+
+        standsOn(other, HEAD, 101);
+        assertThat(node.headRests()).isTrue();
+    }
+
     private boolean doubtsAt(int height, long seconds) {
         sees(node, block('b', height), Stance.LAGS, seconds);
         return node.doubtsHead();

@@ -3,7 +3,10 @@ package tipfleet.protocol.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
@@ -12,6 +15,7 @@ import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
@@ -35,18 +39,20 @@ class PostCommandsTest {
                 .isEqualTo(200);
     }
 
-    @Test
-    void aNodeOfTheLastReleaseAlsoRefusesAForkOfAFinalizedBlock() {
+    @ParameterizedTest
+    @CsvSource({"none, FORK_TOO_DEEP", "head, FORK_TOO_DEEP", "earlier, HEAD_MOVED"})
+    void aNodeOfTheLastReleaseAlsoRefusesAForkOfAFinalizedBlock(String named, Verdict verdict) {
         BlockInfo finalized = chain.childOf(first);
         chain.offer(finalized, Placement.HEAD.with(new Finality(11L, 11L)));
         chain.serve(finalized);
+        Hash after = Map.of("head", finalized.hash(), "earlier", first.hash()).get(named);
 
         for (Placement placement : List.of(Placement.HEAD, Placement.STAGED)) {
-            Command.RegisterBlock logged = command(placement, replica(ReplicaState.SERVING, 9_000));
+            Command.RegisterBlock logged = command(placement.onlyAfter(after), replica(ReplicaState.SERVING, 9_000));
             PostRules old = new PostRules(logged.maxAhead(), logged.maxStagedBytes(), 0);
 
             assertThat(logged.rules().judge(chain.get(), logged.block(), logged.placement()))
-                    .isEqualTo(Verdict.FORK_TOO_DEEP);
+                    .isEqualTo(verdict);
             assertThat(old.judge(chain.get(), logged.block(), logged.placement()))
                     .isIn(Verdict.HEAD_MOVED, Verdict.TOO_MANY_STAGED);
         }

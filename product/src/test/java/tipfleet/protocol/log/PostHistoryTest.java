@@ -135,6 +135,20 @@ class PostHistoryTest {
         assertThat(post(blocks.childOf(losersChild), Placement.HEAD)).isEqualTo(Verdict.FORK_TOO_DEEP);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeepForkThatNamesAnEarlierHeadIsOnlyLate(boolean staged) {
+        List<BlockInfo> line = serveLine(WINDOW + 3);
+        BlockInfo loser = blocks.childOf(line.getFirst());
+        Placement placement = staged ? Placement.STAGED : Placement.HEAD;
+
+        assertThat(post(loser, placement.onlyAfter(line.getFirst().hash()))).isEqualTo(Verdict.HEAD_MOVED);
+        assertThat(state.tooDeepFork()).isNull();
+
+        assertThat(post(loser, placement.onlyAfter(line.getLast().hash()))).isEqualTo(Verdict.FORK_TOO_DEEP);
+        assertThat(state.tooDeepFork()).isEqualTo(loser);
+    }
+
     @Test
     void aPostThatWasOnItsWayWhileItsBlockSettledAndWasForgottenIsToBeRetried() {
         BlockInfo block = serveLine(2).getLast();
@@ -168,6 +182,20 @@ class PostHistoryTest {
         assertThat(state.tooDeepFork()).isEqualTo(left);
 
         post(head, fromHead);
+        assertThat(state.tooDeepFork()).isNull();
+    }
+
+    @Test
+    void theAlarmOutlastsStagedBlocksAndEndsWithANewHead() {
+        List<BlockInfo> line = serveLine(3);
+        BlockInfo dead = line.getLast();
+        BlockInfo rival = blocks.childOf(line.getFirst());
+        post(dead, Placement.leaving(dead.hash()));
+
+        assertThat(post(rival, Placement.STAGED)).isEqualTo(Verdict.REGISTERED);
+        assertThat(state.tooDeepFork()).isEqualTo(dead);
+
+        post(rival, Placement.HEAD);
         assertThat(state.tooDeepFork()).isNull();
     }
 

@@ -82,6 +82,16 @@ class ThroughGatewayTest {
     }
 
     @Test
+    void theVeryFirstAnswersOfAReplicaAndOfANewGatewaySayThatTheLedgerIsLost() throws IOException {
+        replica.gate.ledgerLost = true;
+
+        assertThat(replica.get("/v1/tip").headers()).containsKey("Ledger-Lost");
+        try (TestGateway started = TestGateway.inFrontOf(replica)) {
+            assertThat(started.send(Wire.request("GET", "/v1/tip")).headers()).containsKey("Ledger-Lost");
+        }
+    }
+
+    @Test
     void streamResumesAndTellsOfAFork() throws IOException {
         replica.gate.moveTo(A7, A8, B9);
         try (Wire client = new Wire(gateway.port())) {
