@@ -22,13 +22,16 @@ them all. It also means that "proved" never has to be taken back.
 
 **A gap in the first fix.** Where release 0.5.0 had founded a generation, no lineage said what was common, and the sealed entries were believed if the last one agreed. So a folder from before
 a restore by that release could serve content that had been corrected since. Such a folder now starts from the archive, unless the two chains share an unsettled block's registration.
-Without that exception, a power cut in the middle of an upgrade would reset every upgraded replica at once. `FolderProofTest` has both cases. A folder whose file `chain` is lost is still judged by its last sealed entry and the later ones, as a case there shows that is expected to fail. Resetting every such folder would close that, at the cost of a cold start, and has not been tried.
+Without that exception, a power cut in the middle of an upgrade would reset every upgraded replica at once. `FolderProofTest` has both cases.
+
+**A second gap.** A folder whose file `chain` was lost or damaged was still judged by its last sealed entry and the later ones. Nothing says which history such a folder is of, so it now starts
+from the archive too, if it has sealed anything. A folder of 0.4.0 has sealed nothing, and is compared entry by entry.
 
 **Rejected.** Comparing only the last entry misses corrected content. A running digest of the log has no start in a fleet of 0.5.0, and old nodes would drop it
 midway. Resetting every folder that had missed a founding would send most of a fleet to the archive after a power cut.
 
 **Cost.** A replica that was away for over 64 blocks waits for a proved peer or the archive. A folder that has sealed anything beyond a restore's seed starts cold, even if the same
-blocks were posted again. A founding by 0.5.0 leaves no lineage, and corrected content below the last sealed entry is then not seen.
+blocks were posted again. So does a sealed folder that has lost its file `chain`, and it serves nothing while the archive is away.
 
 **Tests.** `FolderProofTest`, `DroppedBlockTest`, `PutBackTest.aRewoundStoreForgetsItsLostHistoryAndGivesEveryBlockToTheArchive`, and
 `BackupsIT.aLostHistoryIsNotAdoptedHoweverFarItHadGone`, where such replicas must now serve again.

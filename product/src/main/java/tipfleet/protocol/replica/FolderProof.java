@@ -100,13 +100,12 @@ public final class FolderProof {
 
     /**
      * Release 0.5.0 founded generations without a lineage. One that lost nothing is told by a block which both chains still have
-     * from the same registration, since a block that is posted again gets a new order.
+     * from the same registration, since a block that is posted again gets a new order. A folder that has lost its chain has no such block.
      */
     private boolean mayHaveMissedARestore(Chain granted) {
-        return own.version() != 0
-                && own.blocks().stream().noneMatch(ours -> {
-                    Registered theirs = granted.find(ours.hash());
-                    return theirs != null && ours.order() != 0 && theirs.order() == ours.order();
-                });
+        return own.blocks().stream().noneMatch(ours -> {
+            Registered theirs = granted.find(ours.hash());
+            return theirs != null && ours.order() != 0 && theirs.order() == ours.order();
+        });
     }
 }

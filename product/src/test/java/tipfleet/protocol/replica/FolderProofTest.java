@@ -13,7 +13,6 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.testing.KnownIssue;
 
 /** A site runs in generation 1, and is restored from a backup that has 20 settled entries. */
 class FolderProofTest {
@@ -79,7 +78,7 @@ class FolderProofTest {
 
         assertThat(judge(lost.proof(0), fleet)).isEqualTo(new FolderProof.Differs(21));
         assertThat(judge(new History(Chain.EMPTY, lost.log).proof(0), fleet)).isEqualTo(new FolderProof.Differs(21));
-        assertThat(judge(new History(Chain.EMPTY, fleet.log).proof(64), fleet)).isEqualTo(new FolderProof.Proved());
+        assertThat(judge(new History(Chain.EMPTY, fleet.log).proof(0), fleet)).isEqualTo(new FolderProof.Proved());
     }
 
     @Test
@@ -96,9 +95,7 @@ class FolderProofTest {
         History folder = backup.grow(4, 0).grow(1, 666).grow(100, 0);
         History fleet = backup.inGeneration(2).grow(300, 0);
 
-        FolderProof.Finding finding = judge(new History(Chain.EMPTY, folder.log).proof(64), fleet);
-
-        KnownIssue.shows(() -> assertThat(finding).isNotEqualTo(new FolderProof.Proved()));
+        assertThat(judge(new History(Chain.EMPTY, folder.log).proof(64), fleet)).isEqualTo(new FolderProof.Differs(0));
     }
 
     @Test
