@@ -559,7 +559,7 @@ class FeedNodeTest {
                 new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
 
-        new LogPages(archive).write(coordinator.settled());
+        new LogPages(archive, Chain.EMPTY).write(coordinator.settled());
 
         coordinator.replicaKnowsHistory = false;
         assertRefused(() -> client.publish(reused), 409, "conflicting_block");
@@ -595,7 +595,7 @@ class FeedNodeTest {
     @Test
     void aNewBlockIsTakenThoughTheArchiveIsAwayAndNoReplicaHasAllOfHistory() throws Exception {
         Block next = blocks.child(serve(80).getLast(), 1);
-        new LogPages(archive).write(coordinator.settled());
+        new LogPages(archive, Chain.EMPTY).write(coordinator.settled());
         await().atMost(EVENTUALLY).until(() -> Files.size(data.resolve("hashes")) > 0);
         bucket.setAway(true);
         coordinator.replicaKnowsHistory = false;

@@ -59,12 +59,13 @@ public final class ArchiveBackup {
     public Result run(Path scratch, Duration patience) throws IOException {
         refuseOtherHistory();
         hold();
+        ArchivedCatalogs catalogs = new ArchivedCatalogs(source, newestRecord().chain());
         // In this order, a fleet that records its tips has no catalog that is later than the record.
-        Catalog catalog = new ArchivedCatalogs(source).read();
-        ArchiveRecords.Stored record = ArchiveRecords.newestStored(source, LogPosition.START);
-        if (record == null) {
-            throw new IOException(source + " has no record of a tip yet");
-        } else if (catalog.settledCount() > record.chain().settledCount()) {
+        Catalog catalog = catalogs.read();
+        List<ArchivedCatalogs.Listed> listed = catalogs.list();
+        ArchiveRecords.Stored record = newestRecord();
+        if (listed.stream()
+                .anyMatch(each -> each.settledCount() > record.chain().settledCount())) {
             throw new IOException("the newest record in " + source
                     + " is older than its history. See that the coordinator can write there");
         }
@@ -79,7 +80,7 @@ public final class ArchiveBackup {
         }
         // The copy may have a merged run that the source has lost. But a catalog beyond the copy's own record is of an
         // unfinished backup, and nothing says of which history.
-        Catalog copied = copies.readSound(earlier.settledCount());
+        Catalog copied = new ArchivedCatalogs(copy, record.chain()).readSound(earlier.settledCount());
 
         HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalog.join(copied), scratch);
         long losses = history.copy(LogPage.firstRemembered(earlier), patience);
@@ -102,6 +103,14 @@ public final class ArchiveBackup {
     public synchronized void release() throws IOException {
         released = true;
         source.delete(ArchiveKeys.HOLD, TIMEOUT);
+    }
+
+    private ArchiveRecords.Stored newestRecord() throws IOException {
+        ArchiveRecords.Stored record = ArchiveRecords.newestStored(source, LogPosition.START);
+        if (record == null) {
+            throw new IOException(source + " has no record of a tip yet");
+        }
+        return record;
     }
 
     /** One place may have many names, so the hold's content tells whether the copy is the source. */

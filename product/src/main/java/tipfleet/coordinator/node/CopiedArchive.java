@@ -27,7 +27,7 @@ final class CopiedArchive {
 
     /** Says why no generation may begin with that chain, if none may. It then changes nothing. */
     static Optional<String> fit(ObjectStore archive, Chain seed, Founder founder) throws IOException {
-        List<ArchivedCatalogs.Listed> catalogs = new ArchivedCatalogs(archive).list();
+        List<ArchivedCatalogs.Listed> catalogs = new ArchivedCatalogs(archive, seed).list();
         List<ArchivedCatalogs.Listed> later = catalogs.stream()
                 .takeWhile(catalog -> catalog.settledCount() > seed.settledCount())
                 .toList();
@@ -38,8 +38,12 @@ final class CopiedArchive {
                             "the archive has sealed later blocks than any node or replica that answered knows of. Start the"
                                     + " replicas, or give those blocks up with `tipfleet restore`");
         }
-        long sealed =
-                later.size() == catalogs.size() ? 0 : catalogs.get(later.size()).settledCount();
+        long sealed = catalogs.stream()
+                .skip(later.size())
+                .filter(catalog -> catalog.stamp().isOf(seed))
+                .mapToLong(ArchivedCatalogs.Listed::settledCount)
+                .findFirst()
+                .orElse(0);
         try {
             // The later catalogs are about to go, so their runs do not count.
             new ArchivedLog(archive, seed).requirePagesFrom(Math.max(sealed, heldByReplicas(seed, founder)));

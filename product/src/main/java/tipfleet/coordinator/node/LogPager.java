@@ -13,11 +13,11 @@ final class LogPager {
     /** A later leader's chain may be of another history, so each writes again all the pages that it remembers. */
     private record Paged(int generation, int term, long count) {}
 
-    private final LogPages pages;
+    private final ObjectStore archive;
     private volatile Paged paged = new Paged(0, 0, 0);
 
     LogPager(ObjectStore archive) {
-        pages = new LogPages(archive);
+        this.archive = archive;
     }
 
     /** The record must be in the archive, so that no page there has an entry which a later seed could lack. */
@@ -26,9 +26,10 @@ final class LogPager {
         Chain chain = StateEncoding.snapshot(record.state()).chain();
         Paged before = paged;
         long done = before.generation() == at.generation() && before.term() == at.term() ? before.count() : 0;
-        pages.write(chain.recentSettled().stream()
-                .filter(entry -> entry.sequence() >= done)
-                .toList());
+        new LogPages(archive, chain)
+                .write(chain.recentSettled().stream()
+                        .filter(entry -> entry.sequence() >= done)
+                        .toList());
         paged = new Paged(at.generation(), at.term(), LogPage.start(chain.settledCount()));
     }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import tipfleet.protocol.Terms;
 
 /**
@@ -16,16 +17,25 @@ import tipfleet.protocol.Terms;
  *                               \
  *   generation 7                 4'- 5'- 6'       parent 1, generation 7, settledCount 4
  * </pre>
+ *
+ * @param restore the id of the last restore that the generation descends from, or 0
  */
-public record GenerationStart(int parent, int generation, long settledCount) {
-    /** A chain remembers this many. */
+public record GenerationStart(int parent, int generation, long settledCount, long restore) {
+    /** A chain remembers this many. It forgets restores last, since a backup of what they ended may turn up at any time. */
     static final int MOST_REMEMBERED = 64;
 
     /** The lineage of a chain, once that generation has taken it over. */
     static List<GenerationStart> after(Chain seed, int generation) {
         List<GenerationStart> lineage = new ArrayList<>(seed.lineage());
-        lineage.add(new GenerationStart(Terms.generation(seed.version()), generation, seed.settledCount()));
-        return lineage.subList(Math.max(0, lineage.size() - MOST_REMEMBERED), lineage.size());
+        if (lineage.size() == MOST_REMEMBERED) {
+            lineage.remove(IntStream.range(0, lineage.size())
+                    .filter(i -> lineage.get(i).restore == (i == 0 ? 0 : lineage.get(i - 1).restore))
+                    .findFirst()
+                    .orElse(0));
+        }
+        long restore = seed.restores().isEmpty() ? 0 : seed.restores().getLast();
+        lineage.add(new GenerationStart(Terms.generation(seed.version()), generation, seed.settledCount(), restore));
+        return lineage;
     }
 
     /**

@@ -35,8 +35,6 @@ final class FolderGuard {
     private boolean restarting;
     private @Nullable String trouble;
 
-    private @Nullable Chain provedBy;
-
     /** Starts the replica again, on no more than so many settled entries. It must not block. */
     @FunctionalInterface
     interface Restart {
@@ -53,9 +51,8 @@ final class FolderGuard {
         rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(0, LOST));
     }
 
-    @Nullable
-    Chain provedBy() {
-        return provedBy;
+    boolean isProved() {
+        return proof == null;
     }
 
     /** Why the last chain was not admitted, unless that will pass by itself in a moment. */
@@ -88,10 +85,7 @@ final class FolderGuard {
 
     private void judge(FolderProof pending, Chain granted) {
         switch (pending.judge(granted)) {
-            case FolderProof.Proved _ -> {
-                proof = null;
-                provedBy = granted;
-            }
+            case FolderProof.Proved _ -> proof = null;
             case FolderProof.Needs(long sequence) -> {
                 log.read(sequence, granted);
                 trouble = log.trouble() == null
@@ -111,7 +105,7 @@ final class FolderGuard {
 
     /** Throws unless the archive's catalog is of the chain's history, and the log goes on from it without a gap. */
     private Catalog catalogToStartFrom(Chain chain) throws IOException {
-        Catalog catalog = new ArchivedCatalogs(archive).read();
+        Catalog catalog = new ArchivedCatalogs(archive, chain).read();
         ArchivedLog entries = new ArchivedLog(archive, chain);
         Settled top = catalog.top();
         if (top != null && !entries.from(top.sequence()).contains(top)) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -99,6 +100,7 @@ final class Importer implements AutoCloseable {
     private final BlockStore store;
     private final ChainFile chainFile;
     private final ImportPlan.Limits limits;
+    private final BooleanSupplier leased;
     private final Consumer<Progress> onProgress;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, LowPriority.threads("import", 0), new ThreadPoolExecutor.DiscardPolicy());
@@ -123,11 +125,13 @@ final class Importer implements AutoCloseable {
             ObjectStore archive,
             ImportStalls stalls,
             ImportPlan.Limits limits,
+            BooleanSupplier leased,
             Consumer<Progress> onProgress,
             FolderGuard.Restart restart) {
         this.store = store;
         this.chainFile = chainFile;
         this.limits = limits;
+        this.leased = leased;
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
 
@@ -149,15 +153,9 @@ final class Importer implements AutoCloseable {
         settleLoop.start();
     }
 
-    /** The first chain with which the folder was found to agree. Until there is one, nothing may use the store. */
-    @Nullable
-    Chain provedBy() {
-        return guard.provedBy();
-    }
-
-    /** The newest such chain, or the empty one. */
-    Chain admitted() {
-        return admitted.chain();
+    /** Whether the folder has been found to agree with a chain. Until then nothing may use the store. */
+    boolean isProved() {
+        return guard.isProved();
     }
 
     void chainChanged(StampedChain newest) {
@@ -208,6 +206,7 @@ final class Importer implements AutoCloseable {
             if (!newest.equals(admitted)) {
                 admitted = newest;
                 chainFile.store(newest);
+                store.upkeep().follow(newest.chain(), leased);
             }
             plan(newest.chain());
         } else {
@@ -219,9 +218,9 @@ final class Importer implements AutoCloseable {
 
     private void pageArrived(List<Settled> page) {
         guard.learn(page);
-        unapplied = guard.provedBy() == null
-                ? List.of()
-                : Stream.concat(unapplied.stream(), page.stream()).toList();
+        unapplied = guard.isProved()
+                ? Stream.concat(unapplied.stream(), page.stream()).toList()
+                : List.of();
     }
 
     private void plan(Chain planned) {

@@ -54,7 +54,7 @@ final class LogReader {
     /** Likewise, unless the archive has sealed that entry. A store skips those, and need not replay their blocks. */
     void readUnsealed(long from, Chain chain) {
         read(from, () -> {
-            long sealed = sealedCount();
+            long sealed = sealedCount(chain);
             if (from < sealed && sealed <= chain.settledCount()) {
                 throw new IOException("it is starting from the archive's catalog");
             }
@@ -104,9 +104,9 @@ final class LogReader {
     }
 
     /** With no catalog that can be read, every block is replayed. If the archive is away, the next read says so. */
-    private long sealedCount() {
+    private long sealedCount(Chain chain) {
         try {
-            return new ArchivedCatalogs(archive).read().settledCount();
+            return new ArchivedCatalogs(archive, chain).read().settledCount();
         } catch (IOException e) {
             return 0;
         }

@@ -12,10 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
@@ -70,8 +68,8 @@ final class Replica implements AutoCloseable {
     private final Standby standby;
     private final ProgressReport report;
 
-    /** The first chain with which the folder was found to agree. */
-    private volatile @Nullable Chain provedBy;
+    /** Whether the folder has been found to agree with the fleet's chain. */
+    private volatile boolean proved;
 
     private Replica(
             ReplicaSettings settings,
@@ -99,7 +97,6 @@ final class Replica implements AutoCloseable {
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
         List<Upkeep.Task> tasks = new ArrayList<>(store.upkeep().tasks());
         tasks.add(membership.task(store, this::isProved, this::wakeUpkeep));
-        tasks.add(new Upkeep.Task("pages", new LogUploader(store, archive, () -> provedBy)::step));
         upkeep = parts.add(new UpkeepThreads(settings.id(), tasks));
         HistoryMetrics.register(metrics, store, upkeep, peers);
         ChainFile chainFile = parts.add(
@@ -123,6 +120,7 @@ final class Replica implements AutoCloseable {
                 archive,
                 stalls,
                 settings.retention(),
+                this::isLeased,
                 this::progressed,
                 restart));
 
@@ -187,17 +185,16 @@ final class Replica implements AutoCloseable {
     }
 
     private boolean isProved() {
-        return provedBy != null;
+        return proved;
+    }
+
+    private boolean isLeased() {
+        return MonotonicClock.nanos() < session.gate().standing().leaseEnd();
     }
 
     private void progressed(Importer.Progress progress) {
-        Chain admitted = importer.admitted();
-        store.upkeep()
-                .follow(
-                        admitted,
-                        () -> MonotonicClock.nanos() < session.gate().standing().leaseEnd());
-        if (provedBy == null && importer.provedBy() != null) {
-            provedBy = importer.provedBy();
+        if (!proved && importer.isProved()) {
+            proved = true;
             wakeUpkeep();
         }
         if (session.gate().ready()) {

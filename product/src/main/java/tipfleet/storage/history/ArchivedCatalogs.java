@@ -9,9 +9,13 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogStamp;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveAwayException;
@@ -27,10 +31,14 @@ import tipfleet.storage.run.Catalog;
  *
  * <p>Each listing is compared with all that was known before it, since an archive may be put back without ever seeming to be away. While
  * it falls short, nothing is published that would hide the difference.
+ *
+ * <p>What is put back may be of a history that a restore has ended. So each name carries a {@link LogStamp}, and a reader passes over
+ * those that are not of its chain.
  */
 public final class ArchivedCatalogs {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedCatalogs.class);
     private static final String PREFIX = "catalogs/1/";
+    private static final Pattern GENERATION = Pattern.compile("-g([0-9a-f]{8})");
     private static final Codec<Catalog> CODEC = new Codec<>(Catalog.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -49,8 +57,15 @@ public final class ArchivedCatalogs {
     private volatile @Nullable Shortfall owed;
     private volatile @Nullable Long askedNanos;
 
+    /** All of them, of whatever history. */
     public ArchivedCatalogs(ObjectStore archive) {
         this(archive, new FleetStanding(archive, _ -> false));
+    }
+
+    /** Those of that chain's history. */
+    public ArchivedCatalogs(ObjectStore archive, Chain chain) {
+        this(archive);
+        standing.follow(chain, () -> false);
     }
 
     ArchivedCatalogs(ObjectStore archive, FleetStanding standing) {
@@ -63,14 +78,18 @@ public final class ArchivedCatalogs {
         return look(Map.of()).archived();
     }
 
-    /** One catalog in the archive, and how many entries of the settled log it accounts for. */
-    public record Listed(String key, long settledCount) {}
+    /** One catalog in the archive, and the entries of the settled log that it accounts for. */
+    public record Listed(String key, LogStamp stamp) {
+        public long settledCount() {
+            return stamp.settledCount();
+        }
+    }
 
-    /** All of them, best first. */
+    /** All but those that the chain has lost, best first. Some may be of a later generation. */
     public List<Listed> list() throws IOException {
         return archive.listAll(PREFIX, TIMEOUT).stream()
-                .map(StoredObject::key)
-                .map(key -> new Listed(key, settledCount(key)))
+                .map(object -> new Listed(object.key(), stamp(object.key())))
+                .filter(listed -> !listed.stamp().isLostTo(standing.chain()))
                 .toList();
     }
 
@@ -147,7 +166,7 @@ public final class ArchivedCatalogs {
     /** The best catalog that is so much older than the latest, by the archive's own clock. Null if there is none, or it is damaged. */
     @Nullable
     Catalog olderBy(Duration age) throws IOException {
-        List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
+        List<StoredObject> all = listOwn(TIMEOUT);
         Instant latest =
                 all.stream().map(StoredObject::modified).max(Instant::compareTo).orElse(Instant.EPOCH);
         for (StoredObject object : all) {
@@ -160,7 +179,7 @@ public final class ArchivedCatalogs {
 
     /** Deletes all but the newest few, once one of those says all that the others do. */
     void collect() throws IOException {
-        List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
+        List<StoredObject> all = listOwn(TIMEOUT);
         if (all.size() > KEPT) {
             publish(joinOwn(read(all, Map.of(), TIMEOUT)));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
@@ -176,7 +195,7 @@ public final class ArchivedCatalogs {
 
     /** The same, of the catalogs that account for so many entries at most. */
     public Catalog readSound(long settledCount) throws IOException {
-        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of(), TIMEOUT).values().stream()
+        return join(read(listOwn(TIMEOUT), Map.of(), TIMEOUT).values().stream()
                 .filter(each -> each.settledCount() <= settledCount)
                 .toList());
     }
@@ -200,7 +219,7 @@ public final class ArchivedCatalogs {
     /** For a backup's copy, which has one catalog. */
     void deleteAllBut(Catalog kept) throws IOException {
         String key = key(kept, content(kept));
-        for (Listed other : list()) {
+        for (StoredObject other : archive.listAll(PREFIX, TIMEOUT)) {
             if (!other.key().startsWith(key)) {
                 archive.delete(other.key(), TIMEOUT);
             }
@@ -217,10 +236,28 @@ public final class ArchivedCatalogs {
         return ChecksummedFrames.frame(CODEC.encode(catalog));
     }
 
-    private static String key(Catalog catalog, byte[] content) {
+    private String key(Catalog catalog, byte[] content) {
         HexFormat hex = HexFormat.of();
         return PREFIX + hex.toHexDigits(~catalog.settledCount()) + "-"
-                + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
+                + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content))
+                + "-g"
+                + hex.toHexDigits(
+                        LogStamp.of(standing.chain(), catalog.settledCount()).generation());
+    }
+
+    private List<StoredObject> listOwn(Duration timeout) throws IOException {
+        return archive.listAll(PREFIX, timeout).stream().filter(this::isOwn).toList();
+    }
+
+    private List<StoredObject> listNewestOwn(Duration timeout) throws IOException {
+        List<StoredObject> first = archive.list(PREFIX, null, KEPT, timeout);
+        return first.stream().allMatch(this::isOwn)
+                ? first
+                : listOwn(timeout).stream().limit(KEPT).toList();
+    }
+
+    private boolean isOwn(StoredObject catalog) {
+        return stamp(catalog.key()).isOf(standing.chain());
     }
 
     /** All that the newest catalogs say, and what they lack. */
@@ -237,7 +274,7 @@ public final class ArchivedCatalogs {
     /** If no catalog can be read, it throws, unless that is a shortfall to be mended. */
     private Look compare(Map<String, Catalog> alreadyRead, Duration timeout) throws IOException {
         Catalog known = newest;
-        List<StoredObject> listed = archive.list(PREFIX, null, KEPT, timeout);
+        List<StoredObject> listed = listNewestOwn(timeout);
         Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
         lastRead = sound;
         Catalog archived = joinOwn(sound);
@@ -247,7 +284,7 @@ public final class ArchivedCatalogs {
                 listed.stream()
                         .map(StoredObject::key)
                         .filter(key -> !standing.disowns(sound.getOrDefault(key, Catalog.EMPTY)))
-                        .mapToLong(ArchivedCatalogs::settledCount)
+                        .mapToLong(key -> stamp(key).settledCount())
                         .findFirst()
                         .orElse(0));
         note(found);
@@ -278,19 +315,20 @@ public final class ArchivedCatalogs {
         return sound;
     }
 
-    /** A backup that is put back may be of a history that a restore has ended. */
+    /** No stamp shows a history that was ended by a restore of release 0.5.0, but the last entry may. */
     private Catalog joinOwn(Map<String, Catalog> catalogs) {
         return join(catalogs.values().stream()
                 .filter(each -> !standing.disowns(each))
                 .toList());
     }
 
-    /** A replica with an empty folder could not tell them from the fleet's. */
+    /** Some readers could not tell them from the fleet's, such as a replica of release 0.5.0. */
     private void deleteDisowned() throws IOException {
-        for (Map.Entry<String, Catalog> listed : lastRead.entrySet()) {
-            if (standing.disowns(listed.getValue())) {
-                LOG.error("deleting {}, which is of a history that the fleet has left", listed.getKey());
-                archive.delete(listed.getKey(), TIMEOUT);
+        for (StoredObject listed : archive.listAll(PREFIX, TIMEOUT)) {
+            if (stamp(listed.key()).isLostTo(standing.chain())
+                    || standing.disowns(lastRead.getOrDefault(listed.key(), Catalog.EMPTY))) {
+                LOG.error("deleting {}, which is of a history that the fleet has left", listed.key());
+                archive.delete(listed.key(), TIMEOUT);
             }
         }
     }
@@ -299,8 +337,11 @@ public final class ArchivedCatalogs {
         return catalogs.stream().reduce(Catalog.EMPTY, Catalog::join);
     }
 
-    private static long settledCount(String key) {
-        return ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES);
+    private static LogStamp stamp(String key) {
+        Matcher generation = GENERATION.matcher(key);
+        return new LogStamp(
+                generation.find() ? HexFormat.fromHexDigits(generation.group(1)) : LogStamp.UNNAMED,
+                ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES));
     }
 
     /** Null if it is damaged, or has been collected since it was listed. */

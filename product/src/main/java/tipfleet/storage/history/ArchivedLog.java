@@ -50,8 +50,8 @@ public final class ArchivedLog {
     public ArchivedLog(ObjectStore archive, Chain chain) {
         this.chain = chain;
         forgotten = LogPage.firstRemembered(chain);
-        pages = new LogPages(archive);
-        catalogs = new ArchivedCatalogs(archive);
+        pages = new LogPages(archive, chain);
+        catalogs = new ArchivedCatalogs(archive, chain);
         runs = new ArchivedRuns(archive, new LongAdder(), new ArchiveTurns(() -> false));
     }
 

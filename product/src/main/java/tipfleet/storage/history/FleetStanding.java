@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
@@ -19,12 +20,13 @@ import tipfleet.storage.run.Catalog;
 public final class FleetStanding {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** A store that is told of no chain is the whole fleet, as in a benchmark. */
-    private record Heard(int generation, long settledCount, boolean hasLineage, BooleanSupplier leased) {}
+    private record Heard(Chain chain, BooleanSupplier leased) {}
 
     private final ObjectStore archive;
     private final Predicate<Settled> contradicts;
-    private volatile Heard heard = new Heard(Integer.MAX_VALUE, Long.MAX_VALUE, true, () -> true);
+
+    /** A store that is told of no chain is the whole fleet, as in a benchmark. */
+    private volatile @Nullable Heard heard;
 
     FleetStanding(ObjectStore archive, Predicate<Settled> contradicts) {
         this.contradicts = contradicts;
@@ -33,11 +35,12 @@ public final class FleetStanding {
 
     /** Takes the newest chain with which the store agrees, and the means to ask whether a leader's lease is in force. */
     public void follow(Chain chain, BooleanSupplier leased) {
-        heard = new Heard(
-                Terms.generation(chain.version()),
-                chain.settledCount(),
-                !chain.lineage().isEmpty(),
-                leased);
+        heard = new Heard(chain, leased);
+    }
+
+    Chain chain() {
+        Heard now = heard;
+        return now == null ? Chain.EMPTY : now.chain();
     }
 
     /**
@@ -45,12 +48,12 @@ public final class FleetStanding {
      * release's names while it lasts, so that old and new replicas share the work of each run.
      */
     boolean namesContent() {
-        return heard.hasLineage();
+        return heard == null || !chain().lineage().isEmpty();
     }
 
     /** Whether the chain has so many entries. Nothing would tell this replica if a restore took later ones back. */
     boolean hasSettled(long count) {
-        return count <= heard.settledCount();
+        return heard == null || count <= chain().settledCount();
     }
 
     /** Whether the catalog ends with an entry that this replica knows to be of another history. */
@@ -58,16 +61,26 @@ public final class FleetStanding {
         return catalog.top() != null && contradicts.test(catalog.top());
     }
 
-    /** The lease covers a restore that has written no record yet, and the record covers old coordinators that run on. */
     void requireRightToPublish() throws IOException {
+        String objection = objectionToPublishing();
+        if (objection != null) {
+            throw new IOException("no catalog is published, since " + objection);
+        }
+    }
+
+    /** The lease covers a restore that has written no record yet, and the record covers old coordinators that run on. */
+    @Nullable
+    String objectionToPublishing() throws IOException {
         Heard now = heard;
+        if (now == null) {
+            return null;
+        }
         for (String newest : RecoveryKeys.RECORDS.newest(archive, 1, TIMEOUT)) {
-            if (ArchiveKeys.recordPosition(newest).generation() > now.generation()) {
-                throw new IOException("no catalog is published, since the archive is in use by a later generation");
+            if (ArchiveKeys.recordPosition(newest).generation()
+                    > Terms.generation(now.chain().version())) {
+                return "the archive is in use by a later generation";
             }
         }
-        if (!now.leased().getAsBoolean()) {
-            throw new IOException("no catalog is published while this replica is cut off from the coordinator");
-        }
+        return now.leased().getAsBoolean() ? null : "this replica is cut off from the coordinator";
     }
 }

@@ -97,13 +97,13 @@ public final class HistoryCopy {
     /** Makes the catalog the copy's. Call it just before the record is written. */
     public void commit() throws IOException {
         if (catalog.top() != null) {
-            new ArchivedCatalogs(copy).putTwice(catalog);
+            new ArchivedCatalogs(copy, chain).putTwice(catalog);
         }
     }
 
     /** Deletes what only an earlier backup needed. Call it after the record is written. */
     public void prune() throws IOException {
-        new ArchivedCatalogs(copy).deleteAllBut(catalog);
+        new ArchivedCatalogs(copy, chain).deleteAllBut(catalog);
         for (StoredObject object : copy.listAll(ArchivedRuns.PREFIX, TIMEOUT)) {
             SortedRun run = ArchivedRuns.runOf(object);
             if (run != null && wholeRuns.stream().anyMatch(whole -> whole.isWiderThan(run))) {
@@ -148,7 +148,7 @@ public final class HistoryCopy {
         if (whole) {
             wholeRuns.add(run);
         } else if (run.kind() == RunKind.BLOCKS
-                && new ArchivedCatalogs(copy)
+                && new ArchivedCatalogs(copy, chain)
                         .readSound().runs().stream().anyMatch(each -> run.isWiderThan(each.run()))) {
             // Such a run cannot be cut again, and in the new catalog it would hide the sound ones.
             throw new IOException(
@@ -237,7 +237,7 @@ public final class HistoryCopy {
     }
 
     private void copyPages(ArchivedLog log, long first, long end) throws IOException {
-        LogPages pages = new LogPages(copy);
+        LogPages pages = new LogPages(copy, chain);
         List<Settled> batch = new ArrayList<>();
         log.forEach(first, end, entry -> {
             batch.add(entry);

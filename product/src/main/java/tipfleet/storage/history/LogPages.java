@@ -1,6 +1,7 @@
 package tipfleet.storage.history;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,9 +11,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.LogStamp;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ObjectStore;
@@ -26,6 +30,7 @@ import tipfleet.storage.run.SettledRecord;
  *
  * <p>A page is not proof that the fleet has settled its entries: a restored archive may have pages that are later than its record.
  * A leader replaces each page before its chain forgets the entries, so {@link ArchivedLog} reads only those that a chain has forgotten.
+ * A backup that is put back may bring a lost history's pages again, so each has a {@link LogStamp}, and another history's count as absent.
  */
 public final class LogPages {
     public static final String PREFIX = "log/1/";
@@ -36,9 +41,12 @@ public final class LogPages {
     private static final int WRITES_AT_ONCE = 8;
 
     private final ObjectStore archive;
+    private final Chain chain;
 
-    public LogPages(ObjectStore archive) {
+    /** The pages of that chain's log. */
+    public LogPages(ObjectStore archive, Chain chain) {
         this.archive = archive;
+        this.chain = chain;
     }
 
     /** Writes every page that these consecutive entries complete, over whatever is there. */
@@ -54,12 +62,14 @@ public final class LogPages {
     /** The entries from that one to the end of its page; none if no sound page has it. */
     List<Settled> read(long sequence) throws IOException {
         for (StoredObject object : archive.listAll(prefix(sequence), TIMEOUT)) {
-            List<Settled> page =
-                    decode(ReadBack.get(archive, object.key(), TIMEOUT).orElse(new byte[0]));
-            if (page.isEmpty() || !key(page.getFirst().sequence()).equals(object.key())) {
+            Page page = decode(ReadBack.get(archive, object.key(), TIMEOUT).orElse(new byte[0]));
+            if (page == null || !key(page.first()).equals(object.key())) {
                 LOG.warn("{} in the archive is damaged", object.key());
-            } else if (page.getFirst().sequence() <= sequence) {
-                return page.subList((int) (sequence - page.getFirst().sequence()), page.size());
+            } else if (!page.stamp().isOf(chain)) {
+                LOG.warn("passing over {} in the archive, which is of another history", object.key());
+            } else if (page.first() <= sequence) {
+                return page.entries()
+                        .subList((int) (sequence - page.first()), page.entries().size());
             }
         }
         return List.of();
@@ -82,24 +92,37 @@ public final class LogPages {
     }
 
     private boolean put(List<Settled> page) throws IOException {
-        byte[][] frames = Stream.concat(Stream.of(FORMAT), page.stream().map(SettledRecord::encode))
+        byte[] generation = ByteBuffer.allocate(Integer.BYTES)
+                .putInt(LogStamp.of(chain, page.getLast().sequence() + 1).generation())
+                .array();
+        byte[][] frames = Stream.concat(
+                        Stream.of(FORMAT, generation), page.stream().map(SettledRecord::encode))
                 .toArray(byte[][]::new);
         archive.put(key(page.getFirst().sequence()), ChecksummedFrames.frame(frames), TIMEOUT);
         return true;
     }
 
-    /** None unless the page is whole. */
-    private static List<Settled> decode(byte[] content) {
+    private record Page(List<Settled> entries, LogStamp stamp) {
+        long first() {
+            return entries.getFirst().sequence();
+        }
+    }
+
+    /** Null unless the page is whole. */
+    private static @Nullable Page decode(byte[] content) {
         List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
-        if (frames.size() < 2 || !Arrays.equals(frames.getFirst(), FORMAT)) {
-            return List.of();
+        if (frames.size() < 3 || !Arrays.equals(frames.getFirst(), FORMAT) || frames.get(1).length != Integer.BYTES) {
+            return null;
         }
         List<Settled> page = frames.stream()
-                .skip(1)
+                .skip(2)
                 .map(SettledRecord::decode)
                 .filter(Objects::nonNull)
                 .toList();
-        return pages(page).equals(List.of(page)) ? page : List.of();
+        int generation = ByteBuffer.wrap(frames.get(1)).getInt();
+        return pages(page).equals(List.of(page))
+                ? new Page(page, new LogStamp(generation, page.getLast().sequence() + 1))
+                : null;
     }
 
     private static String key(long first) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class SharedHistory implements AutoCloseable {
     private final ShortfallRepair repair;
     private final ArchiveCollector collector;
     private final ArchiveScrubber scrubber;
+    private final LogUploader pages;
     private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
     private volatile Duties duties = Duties.UNKNOWN;
 
@@ -94,6 +96,7 @@ public final class SharedHistory implements AutoCloseable {
         repair = new ShortfallRepair(tools, host.sealed(), rebuilder, counters);
         scrubber = new ArchiveScrubber(tools, host.sealed(), rebuilder, counters, catalog, this::duties);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
+        pages = new LogUploader(archive, standing, timing);
     }
 
     public void assign(Duties assigned) {
@@ -153,6 +156,11 @@ public final class SharedHistory implements AutoCloseable {
 
     public TaskStep refill() throws IOException {
         return duties.areKnown() ? refiller.step(catalog.get(), duties, remote.readArchiveLately()) : TaskStep.IDLE;
+    }
+
+    /** Uploads the pages that the archive lacks, of the store's unsealed entries. The function gives those from that one on. */
+    public TaskStep uploadPages(LongFunction<List<Settled>> unsealed) throws IOException {
+        return pages.step(unsealed, duties);
     }
 
     /** What is wrong with the archive's catalog, for the operator. */

@@ -181,7 +181,7 @@ public final class BlockExport {
         }
         BlockHeader first = copies.archive() == null
                 ? null
-                : new ArchivedCatalogs(copies.archive()).read().first();
+                : new ArchivedCatalogs(copies.archive(), known).read().first();
         return first == null ? null : first.parent();
     }
 }

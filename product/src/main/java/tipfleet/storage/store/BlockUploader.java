@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedMembers;
@@ -30,6 +31,7 @@ final class BlockUploader implements WindowBlocks {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int LAST_TURN = 1;
     private static final int CHECKS_AT_ONCE = 4;
+    private static final int PATIENCES_BETWEEN_LOOKS = 2;
 
     private final StoreFolder folder;
     private final BlockFiles files;
@@ -41,6 +43,11 @@ final class BlockUploader implements WindowBlocks {
     private final Map<BlockInfo, Long> firstSeenNanos = new HashMap<>();
     private final Set<BlockInfo> confirmed = new HashSet<>();
     private long confirmingSinceNanos;
+
+    /** The last block that was confirmed. A backup that lacks any of them is likeliest to lack this one. */
+    private @Nullable BlockInfo witness;
+
+    private long witnessedNanos;
 
     BlockUploader(
             StoreFolder folder,
@@ -58,6 +65,7 @@ final class BlockUploader implements WindowBlocks {
         this.timing = timing;
         this.counters = counters;
         confirmingSinceNanos = timing.clock().getAsLong();
+        witnessedNanos = confirmingSinceNanos;
     }
 
     /** Takes the served blocks of the window whose files are here. One thread calls it. */
@@ -66,11 +74,6 @@ final class BlockUploader implements WindowBlocks {
         Set<BlockInfo> present = new HashSet<>(served);
         firstSeenNanos.keySet().retainAll(present);
         confirmed.retainAll(present);
-        // A backup may have taken the archive's place, and on a quiet ledger these blocks are never sealed.
-        if (now - confirmingSinceNanos >= timing.grace().toNanos()) {
-            confirmingSinceNanos = now;
-            confirmed.clear();
-        }
         List<BlockInfo> due = new ArrayList<>();
         for (BlockInfo block : served) {
             long waited = now - firstSeenNanos.computeIfAbsent(block, _ -> now);
@@ -82,13 +85,33 @@ final class BlockUploader implements WindowBlocks {
                 due.add(block);
             }
         }
+        // A backup may have taken the archive's place, and on a quiet ledger these blocks are never sealed.
+        if (now - confirmingSinceNanos >= timing.grace().toNanos() || hasLostWitness(now, !due.isEmpty())) {
+            confirmingSinceNanos = now;
+            confirmed.clear();
+            witness = null;
+            return TaskStep.WORKED;
+        }
         confirmed.addAll(Parallel.map(due, CHECKS_AT_ONCE, block -> {
             if (!isInArchive(block)) {
                 replace(block);
             }
             return block;
         }));
+        witness = due.isEmpty() ? witness : due.getLast();
         return retired.archiveOne() || !due.isEmpty() ? TaskStep.WORKED : TaskStep.IDLE;
+    }
+
+    /** It looks now and then, and before another takes the witness's place. */
+    private boolean hasLostWitness(long now, boolean replacing) throws IOException {
+        if (witness == null
+                || (!replacing
+                        && now - witnessedNanos
+                                < PATIENCES_BETWEEN_LOOKS * timing.patience().toNanos())) {
+            return false;
+        }
+        witnessedNanos = now;
+        return !isInArchive(witness);
     }
 
     @Override

@@ -75,11 +75,15 @@ public final class Upkeep {
                 new Task("merge", history::merge),
                 new Task("refill", this::refill),
                 new Task("upload", this::upload),
+                new Task("pages", () -> history.uploadPages(keeper.window()::settledFrom)),
                 new Task("release", abandoned::step),
                 new Task("collect", history::collect));
     }
 
-    /** Names the newest chain with which the store agrees. No catalog is published unless its generation's lease is in force. */
+    /**
+     * Names the newest chain with which the store agrees, before the store is made to follow it. Its lineage says which of the archive's
+     * catalogs count. None is published unless its generation's lease is in force.
+     */
     public void follow(Chain chain, BooleanSupplier leased) {
         history.standing().follow(chain, leased);
     }

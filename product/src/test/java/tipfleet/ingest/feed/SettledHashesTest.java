@@ -108,7 +108,7 @@ class SettledHashesTest {
     void entriesThatARestoreReplacedAreReadAgainThoughTheLastAgrees(boolean restarts) throws IOException {
         index(320);
         log.subList(100, 320).clear();
-        lineage = List.of(new GenerationStart(1, 9, 100));
+        lineage = List.of(new GenerationStart(1, 9, 100, 1));
         generation = 9;
         settle(1, 200);
         settleAndArchive(0, 330);
@@ -173,7 +173,7 @@ class SettledHashesTest {
 
     private void settleAndArchive(int branch, int count) throws IOException {
         settle(branch, count);
-        new LogPages(archive).write(log);
+        new LogPages(archive, chain()).write(log);
     }
 
     private void settle(int branch, int count) {

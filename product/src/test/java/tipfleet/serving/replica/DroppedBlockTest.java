@@ -38,6 +38,7 @@ import tipfleet.storage.history.TaskStep;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
+import tipfleet.storage.store.Upkeep;
 
 /** A replica has two rival blocks. The rest of the fleet served one, and has forgotten the other. */
 class DroppedBlockTest {
@@ -46,12 +47,12 @@ class DroppedBlockTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
     private final Block first = names.block(10, Stores.ORIGIN, 5);
 
-    private final Archive archive = Archives.inMemory();
     private final List<Long> restarts = new CopyOnWriteArrayList<>();
 
     @TempDir
     Path data;
 
+    private Archive archive;
     private BlockStore store;
     private BlockInfo served;
     private BlockInfo dropped;
@@ -59,6 +60,7 @@ class DroppedBlockTest {
     @BeforeEach
     void fill() throws IOException {
         store = open.add(Stores.open(data));
+        archive = Archives.inFolder(data.resolve("archive"));
         served = Stores.add(store, first);
         dropped = Stores.add(store, names.block(10, Stores.ORIGIN, 5));
     }
@@ -195,7 +197,11 @@ class DroppedBlockTest {
                 store.settle(chain.get().recentSettled().getLast());
             }
         }
-        LogUploader uploader = new LogUploader(store, archive, chain::get);
+        store.upkeep().follow(chain.get(), () -> true);
+        Upkeep.Task uploader = store.upkeep().tasks().stream()
+                .filter(task -> task.name().equals("pages"))
+                .findFirst()
+                .orElseThrow();
         assertThat(uploader.step()).isEqualTo(TaskStep.WORKED);
         assertThat(uploader.step()).isEqualTo(TaskStep.IDLE);
         AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
@@ -238,6 +244,7 @@ class DroppedBlockTest {
                 archive,
                 new ImportStalls(null),
                 ImportPlan.Limits.DEFAULT,
+                () -> true,
                 progress::set,
                 restarts::add));
     }

@@ -36,7 +36,7 @@ class LogReaderTest {
                 .toList();
         Chain chain = new Chain(1, null, List.of(), List.of(), null, 0, ENTRIES, log.subList(FORGOTTEN, ENTRIES));
         FakeObjectStore archive = new FakeObjectStore();
-        new LogPages(archive).write(log);
+        new LogPages(archive, chain).write(log);
         Queue<Runnable> importer = new ConcurrentLinkedQueue<>();
         List<Settled> read = new ArrayList<>();
         LogReader reader = new LogReader(TestServer.NETWORK, archive, importer::add, read::addAll);

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
@@ -48,7 +50,7 @@ class ArchivedLogTest {
     @ValueSource(booleans = {false, true})
     void runsStandInForADamagedPage(boolean unreadable) throws IOException {
         try (StoreFleet fleet = sealedFleet()) {
-            new LogPages(fleet.archive).write(fleet.log);
+            new LogPages(fleet.archive, Chain.EMPTY).write(fleet.log);
             String page = fleet.archive
                     .listAll(LogPages.PREFIX, Archives.TIMEOUT)
                     .getFirst()
@@ -61,7 +63,8 @@ class ArchivedLogTest {
 
             assertThat(all(new ArchivedLog(fleet.archive, remembering(fleet.log, LogPage.ENTRIES))))
                     .isEqualTo(fleet.log);
-            assertThat(new LogPages(fleet.archive).supply(fleet.log)).isEqualTo(1);
+            assertThat(new LogPages(fleet.archive, Chain.EMPTY).supply(fleet.log))
+                    .isEqualTo(1);
             assertThat(fleet.archive.get(page, Archives.TIMEOUT)).contains(content);
         }
     }
@@ -74,15 +77,47 @@ class ArchivedLogTest {
                 .mapToObj(i -> new Settled(i, made.block(i, Stores.ORIGIN), false))
                 .toList();
         ArchivedLog log = new ArchivedLog(archive, remembering(entries, entries.size() - REMEMBERED));
-        new LogPages(archive).write(entries.subList(70, entries.size()));
+        new LogPages(archive, Chain.EMPTY).write(entries.subList(70, entries.size()));
 
         assertThat(log.from(70)).isEqualTo(entries.subList(70, 2 * LogPage.ENTRIES));
         assertThatThrownBy(() -> log.from(69)).isInstanceOf(LogGapException.class);
         assertThatThrownBy(() -> log.find(Stores.ORIGIN)).isInstanceOf(LogGapException.class);
 
-        new LogPages(archive).supply(entries);
+        new LogPages(archive, Chain.EMPTY).supply(entries);
         assertThat(all(log)).isEqualTo(entries);
         assertThat(log.find(entries.get(69).block().hash())).isEqualTo(entries.get(69));
+    }
+
+    @Test
+    void aLostHistorysPagesCountAsAbsentAndAreReplaced() throws IOException {
+        Archive archive = Archives.over(new FakeObjectStore());
+        GrowingChain made = new GrowingChain(1);
+        List<Settled> own = LongStream.range(0, 2 * LogPage.ENTRIES)
+                .mapToObj(i -> new Settled(i, made.block(i, Stores.ORIGIN), false))
+                .toList();
+        List<Settled> lost = new ArrayList<>(own);
+        lost.set(100, new Settled(100, made.block(100, Stores.ORIGIN), false));
+        List<GenerationStart> restored = List.of(new GenerationStart(0, 2, 70, 1));
+        Chain chain = new Chain(
+                Terms.of(2, 0),
+                null,
+                List.of(),
+                List.of(),
+                null,
+                0,
+                own.size(),
+                List.of(),
+                List.of(),
+                restored,
+                List.of(1L));
+        new LogPages(archive, remembering(lost, 0)).write(lost);
+        ArchivedLog log = new ArchivedLog(archive, chain);
+
+        assertThat(log.from(0)).isEqualTo(own.subList(0, LogPage.ENTRIES));
+        assertThatThrownBy(() -> log.from(100)).isInstanceOf(LogGapException.class);
+
+        assertThat(new LogPages(archive, chain).supply(own)).isEqualTo(1);
+        assertThat(all(log)).isEqualTo(own);
     }
 
     private StoreFleet sealedFleet() throws IOException {

@@ -47,7 +47,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         BACK_UP,
         /** The fleet goes back to the last backup, which may have what an unfinished one copied after it. */
         RESTORE,
-        /** The archive alone goes back. */
+        /** The archive alone goes back: to the last backup, or in turn to one of the history that the last restore ended. */
         PUT_BACK,
         COPY_FOLDER,
         OLD_FOLDER,
@@ -73,6 +73,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
     private Random random;
     private Path folder;
     private Backup backup;
+    private Backup ofLostHistory;
     private int generation;
 
     @Override
@@ -81,6 +82,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         folder = parent.resolve("seed-" + seed);
         List.of(oldFolders, cutOff, undamaged).forEach(Map::clear);
         story.clear();
+        ofLostHistory = null;
         generation = 1;
         try (StoreFleet opened = new StoreFleet(folder, seed, seed % 3 == 0 ? 7 : 3, seed % 2 == 0 ? ROOMY : TIGHT)) {
             fleet = opened;
@@ -165,6 +167,10 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         Chain lost = fleet.granted();
         List<Block> later =
                 List.copyOf(fleet.chain.subList(backup.ledger().chain().size(), fleet.chain.size()));
+        Backup restored = backup;
+        backUp();
+        ofLostHistory = backup;
+        backup = restored;
         Map<String, byte[]> objects = new HashMap<>(backup.objects());
         if (random.nextBoolean()) {
             Map<String, byte[]> unfinished = objects();
@@ -173,9 +179,9 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         }
         replaceArchive(objects);
         fleet.goBackTo(backup.ledger());
-        fleet.found(++generation);
+        fleet.restoreAs(++generation);
         for (Block block : random.nextBoolean() ? later : List.<Block>of()) {
-            fleet.repost(random.nextInt(8) == 0 ? corrected(block) : block);
+            fleet.repost(random.nextInt(8) == 0 ? StoreFleet.corrected(block) : block);
         }
         for (String id : List.copyOf(fleet.stores.keySet())) {
             fleet.stop(id);
@@ -195,7 +201,15 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         Set<String> held = heldByReplicas();
         Map<String, byte[]> objects = objects();
         objects.keySet().removeIf(key -> held.contains(key) || !(key.startsWith(ArchiveKeys.BLOCKS) || isHeaders(key)));
-        objects.putAll(backup.objects());
+        Backup chosen = ofLostHistory == null ? backup : ofLostHistory;
+        if (ofLostHistory != null) {
+            story.add("of the lost history");
+            chosen.objects().keySet().stream()
+                    .filter(key -> !backup.objects().containsKey(key))
+                    .forEach(fleet.lostKeys::add);
+            ofLostHistory = null;
+        }
+        objects.putAll(chosen.objects());
         long sealed = sealedCount();
         replaceArchive(objects);
         fleet.grow(random.nextInt(6));
@@ -284,7 +298,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         fleet.stores.keySet().forEach(id -> fleet.line(id).heal());
         fleet.rest();
         fleet.rest();
-        assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight())
+        assertThat(new ArchivedCatalogs(fleet.archive, fleet.granted()).read().topHeight())
                 .isGreaterThanOrEqualTo(fleet.chain.getLast().height() - 4);
         assertThat(hasTrouble()).as("an alarm").isFalse();
         for (String id : List.copyOf(fleet.stores.keySet())) {
@@ -304,7 +318,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
     }
 
     private long sealedCount() throws IOException {
-        return new ArchivedCatalogs(fleet.archive).read().settledCount();
+        return new ArchivedCatalogs(fleet.archive, fleet.granted()).read().settledCount();
     }
 
     private Map<String, byte[]> objects() throws IOException {
@@ -332,17 +346,6 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         Files.deleteIfExists(file);
         block.writeTo(file);
         return Files.readAllBytes(file);
-    }
-
-    private static Block corrected(Block block) {
-        return new Block(
-                block.height(),
-                block.hash(),
-                block.parent(),
-                block.time(),
-                block.transactions().reversed(),
-                block.accounts().stream().skip(1).toList(),
-                block.ethereum());
     }
 
     private static boolean isHeaders(String key) {

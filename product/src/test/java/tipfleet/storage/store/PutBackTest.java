@@ -12,14 +12,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.shard.Shards;
@@ -27,8 +29,11 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
 import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.LogPages;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
@@ -52,6 +57,7 @@ class PutBackTest {
     @BeforeEach
     void backUpAndGoOn() throws IOException {
         fleet = new StoreFleet(folder, 3, 2, ROOMY);
+        fleet.found(1);
         fleet.grow(14);
         fleet.rest();
         backUp();
@@ -250,18 +256,18 @@ class PutBackTest {
         fleet.stop("replica-1");
         putBack();
         Catalog restored = new ArchivedCatalogs(fleet.archive).read();
-        Chain own = chainOf(5, fleet.log.size());
+        fleet.found(5);
 
-        fleet.stores.get(ID).upkeep().follow(own, () -> false);
+        fleet.leased = false;
         fleet.rest();
         assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(restored);
 
         fleet.bucket.put(ArchiveKeys.record(6, 1, 1), new byte[1], Archives.TIMEOUT);
-        fleet.stores.get(ID).upkeep().follow(own, () -> true);
+        fleet.leased = true;
         fleet.rest();
         assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(restored);
 
-        fleet.stores.get(ID).upkeep().follow(own.inGeneration(6), () -> true);
+        fleet.found(6);
         fleet.rest();
         assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight()).isGreaterThan(restored.topHeight());
     }
@@ -270,7 +276,7 @@ class PutBackTest {
     void aReplicaThatWasCutOffBeforeTheBackupTakesNoCatalogOfTheLostHistory() throws IOException {
         BlockStore lagging = fleet.stores.remove("replica-1");
         try (lagging) {
-            lagging.upkeep().follow(chainOf(1, fleet.log.size()), () -> false);
+            lagging.upkeep().follow(fleet.granted(), () -> false);
             backUp();
             fleet.grow(6);
             fleet.rest();
@@ -287,7 +293,7 @@ class PutBackTest {
 
     @Test
     void aBackupOfALostHistoryThatIsPutBackLendsRunningReplicasNoRun() throws IOException {
-        putBackALostHistory();
+        putBack(restoreAndGoOn(Restore.BY_RELEASE_050));
         fleet.rest();
 
         for (String id : fleet.stores.keySet()) {
@@ -296,23 +302,94 @@ class PutBackTest {
         assertTheArchiveAloneGivesEveryAnswer();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupOfALostHistoryThatIsPutBackMisleadsNoNewReplica(boolean ofRelease050) throws IOException {
+        Map<String, byte[]> lost = new HashMap<>();
+        restoreAndGoOn(Restore.BY_THIS_RELEASE)
+                .forEach((key, content) -> lost.put(ofRelease050 ? key.replaceFirst("-g.*", "") : key, content));
+        putBack(lost);
+
+        assertThat(entriesOfANewReplica()).isSubsetOf(fleet.log);
+    }
+
+    /** That release left no trace of a restore. */
     @Test
-    void aBackupOfALostHistoryThatIsPutBackMisleadsNoNewReplica() throws IOException {
-        putBackALostHistory();
+    void aBackupOfAHistoryThatRelease050EndedMisleadsNoNewReplica() throws IOException {
+        putBack(restoreAndGoOn(Restore.BY_RELEASE_050));
 
-        try (BlockStore fresh = Stores.open(folder.resolve("new"), Stores.TINY, fleet.archive, () -> {})) {
-            fresh.upkeep().allowSkip(fleet.log.size());
-            Stores.work(fresh);
+        List<Settled> entries = entriesOfANewReplica();
 
-            KnownIssue.shows(() -> assertThat(fresh.comparableEntries()).isSubsetOf(fleet.log));
+        KnownIssue.shows(() -> assertThat(entries).isSubsetOf(fleet.log));
+    }
+
+    @Test
+    void aBackupOfALostHistoryLendsNoRunThoughOnlyEarlierContentDiffers() throws IOException {
+        List<Settled> lostLog = List.copyOf(fleet.log);
+        Catalog lost = new ArchivedCatalogs(fleet.archive).read();
+        Block replaced = fleet.chain.subList(backedUp.chain().size(), fleet.chain.size()).stream()
+                .filter(block -> !StoreFleet.corrected(block).equals(block))
+                .findFirst()
+                .orElseThrow();
+        List<Block> corrected = fleet.chain.stream()
+                .map(block -> block.equals(replaced) ? StoreFleet.corrected(block) : block)
+                .toList();
+        Map<String, byte[]> ofLostHistory = restore(Restore.BY_THIS_RELEASE);
+        fleet.advanceTo(new StoreFleet.Ledger(
+                corrected,
+                lostLog.stream()
+                        .map(entry -> entry.block().hash().equals(replaced.hash())
+                                ? new Settled(
+                                        entry.sequence(),
+                                        EncodedBlock.of(StoreFleet.corrected(replaced))
+                                                .info(),
+                                        false)
+                                : entry)
+                        .toList()));
+        fleet.rest();
+        assertThat(fleet.log).contains(lost.top()).isNotEqualTo(lostLog);
+
+        putBack(ofLostHistory);
+        fleet.grow(6);
+        fleet.rest();
+
+        assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    @Test
+    void theWindowsBlocksAndPagesAreBackInTheArchiveWithinHalfAMinute() throws IOException {
+        fleet.skippedTasks.add("seal");
+        fleet.remembered = 3;
+        fleet.grow(LogPage.ENTRIES);
+        Chain chain = fleet.granted();
+        // The whole window is checked once a minute here, which can cover for only one of these.
+        for (int putBacks = 0; putBacks < 3; putBacks++) {
+            fleet.rest();
+            fleet.round();
+            backUp();
+            backup.keySet().removeIf(key -> key.startsWith(LogPages.PREFIX));
+            List<String> lacking = fleet.log.stream()
+                    .skip(fleet.log.size() - 20)
+                    .map(entry -> ArchiveKeys.block(
+                            entry.block().hash(), entry.block().digest()))
+                    .toList();
+            backup.keySet().removeAll(lacking);
+            putBack();
+
+            for (int round = 0; round < 5; round++) {
+                fleet.round();
+            }
+
+            assertThat(fleet.bucket.keys()).containsAll(lacking);
+            assertThat(new ArchivedLog(fleet.archive, chain).from(LogPage.ENTRIES - 1))
+                    .containsExactly(fleet.log.get(LogPage.ENTRIES - 1));
         }
     }
 
     @Test
     void blocksThatTheArchiveLosesInTheMiddleOfASealingAreUploadedAgain() throws IOException {
         fleet.stop("replica-1");
-        AtomicBoolean leased = new AtomicBoolean();
-        fleet.stores.get(ID).upkeep().follow(chainOf(1, Integer.MAX_VALUE), leased::get);
+        fleet.leased = false;
         long sealed = fleet.stores.get(ID).usage().sealedHeight();
         List<String> before = fleet.bucket.keys();
         fleet.grow(3);
@@ -323,7 +400,7 @@ class PutBackTest {
             }
         }
 
-        leased.set(true);
+        fleet.leased = true;
         fleet.rest();
 
         assertThat(fleet.stores.get(ID).usage().sealedHeight()).isGreaterThan(sealed);
@@ -374,10 +451,6 @@ class PutBackTest {
         assertThatThrownBy(() -> store.stagingPath(huge)).isInstanceOf(DiskFullException.class);
     }
 
-    private static Chain chainOf(int generation, long settledCount) {
-        return new Chain(0, null, List.of(), List.of(), null, 0, settledCount, List.of()).inGeneration(generation);
-    }
-
     private void backUp() throws IOException {
         backup.clear();
         for (String key : fleet.bucket.keys()) {
@@ -385,22 +458,43 @@ class PutBackTest {
         }
     }
 
-    /** The fleet is restored to the older backup and takes other blocks. Then a later backup of its first life is put back. */
-    private void putBackALostHistory() throws IOException {
+    private enum Restore {
+        BY_THIS_RELEASE,
+        BY_RELEASE_050
+    }
+
+    /** The fleet is restored to the older backup. Returns a later backup of its first life. */
+    private Map<String, byte[]> restore(Restore by) throws IOException {
         Map<String, byte[]> older = Map.copyOf(backup);
         backUp();
-        Map<String, byte[]> ofLostHistory = Map.copyOf(backup);
         List.copyOf(fleet.stores.keySet()).forEach(fleet::stop);
         putBack(older);
         fleet.goBackTo(backedUp);
+        if (by == Restore.BY_THIS_RELEASE) {
+            fleet.restoreAs(2);
+        }
         for (String id : List.of(ID, "replica-1")) {
             Folders.delete(fleet.data(id));
             fleet.start(id);
         }
+        return Map.copyOf(backup);
+    }
+
+    /** The same, and then it takes other blocks. */
+    private Map<String, byte[]> restoreAndGoOn(Restore by) throws IOException {
+        Map<String, byte[]> ofLostHistory = restore(by);
         fleet.grow(26);
         fleet.rest();
+        return ofLostHistory;
+    }
 
-        putBack(ofLostHistory);
+    private List<Settled> entriesOfANewReplica() throws IOException {
+        try (BlockStore fresh = Stores.open(folder.resolve("new"), Stores.TINY, fleet.archive, () -> {})) {
+            fresh.upkeep().follow(fleet.granted(), () -> true);
+            fresh.upkeep().allowSkip(fleet.log.size());
+            Stores.work(fresh);
+            return fresh.comparableEntries();
+        }
     }
 
     private void putBack() throws IOException {
@@ -419,7 +513,7 @@ class PutBackTest {
         fleet.wipe(ID);
         fleet.rest();
         assertThat(fleet.refusals(ID)).isZero();
-        assertThat(BlockExport.from(null, fleet.archive)
+        assertThat(BlockExport.from(null, fleet.archive, fleet.granted())
                         .chain(fleet.chain.get(33).hash()))
                 .hasSize(34);
     }

@@ -89,6 +89,14 @@ final class StoreFleet implements AutoCloseable {
     /** The chain with which the present generation began. While it is null, stores are told of none. */
     private Chain founded;
 
+    boolean leased = true;
+
+    /** How many entries the chain remembers. */
+    int remembered = Integer.MAX_VALUE;
+
+    /** The keys that a backup of a lost history has brought. No replica waits to skip to a catalog among them. */
+    final Set<String> lostKeys = new HashSet<>();
+
     /** All that has been published and settled up to some moment. */
     record Ledger(List<Block> chain, List<Settled> log) {}
 
@@ -178,7 +186,11 @@ final class StoreFleet implements AutoCloseable {
         founded = (founded == null ? Chain.EMPTY : granted()).inGeneration(generation);
     }
 
-    /** As much of the coordinator's chain as a store's history depends on. It remembers the whole log. */
+    void restoreAs(int generation) {
+        founded = granted().restoredBy(generation).inGeneration(generation);
+    }
+
+    /** As much of the coordinator's chain as a store's history depends on. */
     Chain granted() {
         return new Chain(
                 founded.version(),
@@ -188,10 +200,10 @@ final class StoreFleet implements AutoCloseable {
                 null,
                 0,
                 log.size(),
-                List.copyOf(log),
+                log.subList(Math.max(0, log.size() - remembered), log.size()),
                 List.of(),
                 founded.lineage(),
-                List.of());
+                founded.restores());
     }
 
     Ledger ledger() {
@@ -204,6 +216,25 @@ final class StoreFleet implements AutoCloseable {
         chain.subList(earlier.chain().size(), chain.size()).clear();
         log.subList(earlier.log().size(), log.size()).clear();
         finalCount = chain.size() - FORK_WINDOW;
+    }
+
+    /** Goes on to that ledger in one step. */
+    void advanceTo(Ledger later) {
+        chain.addAll(later.chain().subList(chain.size(), later.chain().size()));
+        log.addAll(later.log().subList(log.size(), later.log().size()));
+        finalCount = chain.size() - FORK_WINDOW;
+    }
+
+    /** The same hash with other content. */
+    static Block corrected(Block block) {
+        return new Block(
+                block.height(),
+                block.hash(),
+                block.parent(),
+                block.time(),
+                block.transactions().reversed(),
+                block.accounts().stream().skip(1).toList(),
+                block.ethereum());
     }
 
     /** Has {@link #grow} publish that block before it makes up any. */
@@ -257,7 +288,7 @@ final class StoreFleet implements AutoCloseable {
     private void takeTurn(String id) throws IOException {
         BlockStore store = stores.get(id);
         if (founded != null) {
-            store.upkeep().follow(granted(), () -> true);
+            store.upkeep().follow(granted(), () -> leased);
         }
         try {
             importInto(store);
@@ -346,7 +377,7 @@ final class StoreFleet implements AutoCloseable {
 
     private long sealedInArchive() {
         return bucket.keys().stream()
-                .filter(key -> key.startsWith("catalogs/"))
+                .filter(key -> key.startsWith("catalogs/") && !lostKeys.contains(key))
                 .mapToLong(key -> ~HexFormat.fromHexDigitsToLong(key, 11, 27))
                 .max()
                 .orElse(0);
