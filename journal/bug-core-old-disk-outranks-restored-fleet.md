@@ -14,8 +14,7 @@ That lost the tips all the same if the restoring node's date was behind, or an e
 **The same dates stopped healthy nodes.** Start numbers are drawn from the date too. The returning disk knew higher ones for the restored nodes, so both took themselves for replaced and stopped for good. A node of a restored
 fleet now takes a higher number instead, once for each disk that may return. That is as safe as a restart. A twin at the same address is outranked again, and stops then. A replaced process of a restored fleet may thus be ignored, and not stopped.
 
-**What is left.** If some disks go back together with the archive, the nodes found by themselves, and nothing marks that history. Only the date then ranks it above the lost one. `RandomRivalsTest` found this in 2 seeds of 600 with dates
-before 2020, and `RestoresTest.norDoesItIfDisksWentBackWithTheArchiveSoThatNobodyRestored` is expected to fail. Marking every founding that has few logs would need an operator after a crash at the wrong moment. The rule to try next, in the model first: ignore a log whose
-generation has no claim in the archive and does not descend from the newest record's.
+**With no restore.** If some disks go back together with the archive, the nodes found by themselves, and nothing marks that history. Marking every founding that has few logs would need an operator after a crash at the wrong moment.
+[A founder that hears of both histories stops](bug-two-histories.md).
 
 **Tests.** `RestoresTest.aDiskOfTheLostHistoryNeverOutranksTheRestoredFleet`, the two after it, and `theStartNumbersOnALostDiskStopNoRestoredNode`.

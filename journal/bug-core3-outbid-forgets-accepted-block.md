@@ -17,7 +17,7 @@ is owed, recorded or not. The rule holds in 4.1 million states, and fails withou
 3. A state that lacks the newest record's last id is *left*, and is never the seed. If all logs are left, there is no founding.
 4. Before its first record, a leader stores its generation's claim and reads the newest record. It ends a generation that is left.
 
-A founder also reads the newest record before it stores its claim. Safety does not need that, but old hosts would cost the fleet a founding at each try. If the archive is away or has been put back, the ids that most logs have decide which logs are left; that is tested, not modelled.
+A founder also reads the newest record before it stores its claim. Safety does not need that, but old hosts would cost the fleet a founding at each try. If the archive is away or has been put back, the ids that most logs have decide which logs are left; `HistoriesModel` has that.
 
 **What it replaced.** [The second claim](bug-core3-unclaimed-generation-outranks-fleet.md) is gone, and the date is no longer needed to rank a restore.
 
@@ -34,8 +34,7 @@ A founder also reads the newest record before it stores its claim. Safety does n
 
 **What is left.** Release 0.5.0 drops the ids and ignores them, so old hosts that run it are not kept out. Neither are hosts that were swapped by editing the settings alone, with no `members replace` and no restore. Those count as a wrong `--force`.
 
-If the archive is put back to a copy from before the restore, and old hosts boot before the restored fleet's next record, nothing stops them, and the restored fleet loses its tips. I tried letting most logs' ids outrank such a record.
-`RandomRivalsTest` then lost recorded commits in 2 seeds of 60: the old hosts' tips are served too, and nothing says which side the operator meant. So the record still counts.
-`RestoresTest.oldHostsThatFoundOnAnArchiveThatWasPutBackCostTheRestoredFleetNoCommit` shows it, and is expected to fail.
+If the archive is put back to a copy from before the restore, and old hosts boot before the restored fleet's next record, nothing stops them. I tried letting most logs' ids outrank such a record.
+`RandomRivalsTest` then lost recorded commits in 2 seeds of 60: the old hosts' tips are served too, and nothing says which side the operator meant. So [the restored fleet stops](bug-two-histories.md), as it does after old hosts of 0.5.0.
 
 **Tests.** `RestoresTest`, `RandomRivalsTest`, which now also restores under wrong dates, and `ModelCheckTest.oldHostsAfterARestore`.

@@ -67,6 +67,24 @@ class ModelCheckTest {
         check("restores, " + flaw, flaw == RestoresModel.Flaw.NONE, new RestoresModel(flaw, FULL ? 6 : 5));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void twoHistoriesOfOneFleet(HistoriesModel.Flaw flaw) {
+        List<HistoriesModel.Faults> all = switch (flaw) {
+            case NONE -> List.of(HistoriesModel.Faults.values());
+            case RESTORES_NOT_COMPARED -> List.of(HistoriesModel.Faults.OLD_HOSTS);
+            case CLAIMS_NOT_ASKED -> List.of(HistoriesModel.Faults.ONE_DISK);
+            case OWN_GENERATION_LEFT, ID_NOT_GIVEN_BACK -> List.of(HistoriesModel.Faults.UPGRADE);
+            default -> List.of(HistoriesModel.Faults.ROLLBACKS);
+        };
+        for (HistoriesModel.Faults faults : all) {
+            check(
+                    "histories, " + faults + ", " + flaw,
+                    flaw == HistoriesModel.Flaw.NONE,
+                    new HistoriesModel(faults, flaw, faults == HistoriesModel.Faults.ROLLBACKS ? 4 : 5));
+        }
+    }
+
     @Nested
     class Leases {
         private static final int TICKS = FULL ? 2 : 1;

@@ -110,6 +110,12 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasClaim(int number) {
+        return call(() ->
+                !archive.list(ArchiveKeys.claim(number, ""), null, 1, TIMEOUT).isEmpty());
+    }
+
+    @Override
     public CompletableFuture<Integer> writeRecord(Checkpoint record) {
         return call(() -> putWithPages(record)).thenApply(highestClaim -> {
             if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0 && collecting.compareAndSet(false, true)) {

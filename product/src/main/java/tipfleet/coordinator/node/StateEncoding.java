@@ -1,9 +1,12 @@
 package tipfleet.coordinator.node;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tipfleet.coordinator.raft.LogImage;
 import tipfleet.coordinator.raft.StateFunctions;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
@@ -61,6 +64,15 @@ final class StateEncoding implements StateFunctions {
     @Override
     public List<Long> restores(Bytes state) {
         return snapshot(state).chain().restores();
+    }
+
+    @Override
+    public List<Integer> lineage(Bytes state) {
+        Chain chain = snapshot(state).chain();
+        return Stream.concat(
+                        chain.lineage().stream().map(GenerationStart::parent),
+                        Stream.of(Terms.generation(chain.version())))
+                .toList();
     }
 
     @Override

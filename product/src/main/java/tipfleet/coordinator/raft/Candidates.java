@@ -4,7 +4,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
@@ -18,7 +21,7 @@ import tipfleet.protocol.ledger.Bytes;
  */
 final class Candidates {
     /** A state with where it came from, in words. */
-    record Offer(Checkpoint checkpoint, List<Long> restores, String source) {
+    record Offer(Checkpoint checkpoint, List<Long> restores, List<Integer> lineage, String source) {
         LogPosition position() {
             return checkpoint.position();
         }
@@ -39,7 +42,11 @@ final class Candidates {
     private final Offer nothing;
     private final Map<String, Log> logs = new TreeMap<>();
     private final Map<List<Long>, ReplicaChain> newestChainByRestores = new HashMap<>();
+    private final Map<Integer, Boolean> isClaimed = new HashMap<>();
     private @Nullable Offer record;
+
+    /** Kept until the next offer, since a founder asks at every message, and a replica's chain is costly to merge. */
+    private @Nullable Offer seed;
 
     Candidates(StateFunctions states, Group group) {
         this.states = states;
@@ -56,17 +63,24 @@ final class Candidates {
     void addLog(String member, @Nullable Checkpoint state, boolean blank) {
         if (state != null || !logs.containsKey(member)) {
             logs.put(member, new Log(state == null ? nothing : offer(state, "the log of " + member), blank));
+            seed = null;
         }
     }
 
     void addRecord(@Nullable Checkpoint found) {
         if (found != null) {
             record = offer(found, "the archive's record").newer(record);
+            seed = null;
         }
     }
 
     void addChain(ReplicaChain chain) {
         newestChainByRestores.merge(chain.restores(), chain, Candidates::newer);
+        seed = null;
+    }
+
+    void lookedForClaim(int number, boolean found) {
+        isClaimed.put(number, found);
     }
 
     LogPosition positionOf(String member) {
@@ -107,20 +121,54 @@ final class Candidates {
     }
 
     Offer newestLog() {
-        List<Long> fleets = fleetsRestores();
-        return logs.values().stream()
-                .map(Log::offer)
-                .filter(offer -> counts(offer, fleets))
-                .reduce(nothing, Offer::newer);
+        return countedLogs().stream().reduce(nothing, Offer::newer);
     }
 
     Offer newestLogOrRecord() {
         return newestLog().newer(record);
     }
 
-    /** The newest state that counts, with the fleet's last restore even if release 0.5.0 has dropped that. */
+    /** The newest state that counts. */
     Offer seed() {
-        Offer newest = newest();
+        if (seed == null) {
+            seed = withLastRestore(newest(_ -> true));
+        }
+        return seed;
+    }
+
+    /** Why the seed may not be the later history. */
+    Optional<Dispute> dispute() {
+        return openDisputes(seed()).findFirst();
+    }
+
+    /** A generation whose claim could settle a dispute, if the archive has not been asked for it. */
+    Optional<Integer> claimToLookFor() {
+        return openDisputes(seed())
+                .flatMap(dispute -> dispute.rankedBy().stream())
+                .filter(number -> !isClaimed.containsKey(number))
+                .findFirst();
+    }
+
+    /** The newest of the record and the states that nothing disputes. */
+    Offer undisputedSeed() {
+        return withLastRestore(newest(offer -> openDisputes(offer).findAny().isEmpty()));
+    }
+
+    private Stream<Dispute> openDisputes(Offer state) {
+        return Dispute.over(state, record, countedLogs(), majority).stream()
+                .filter(dispute -> dispute.isOpen(number -> isClaimed.getOrDefault(number, false)));
+    }
+
+    private List<Offer> countedLogs() {
+        List<Long> fleets = fleetsRestores();
+        return logs.values().stream()
+                .map(Log::offer)
+                .filter(offer -> counts(offer, fleets))
+                .toList();
+    }
+
+    /** Release 0.5.0 may have dropped it. */
+    private Offer withLastRestore(Offer newest) {
         List<Long> recorded = record == null ? List.of() : record.restores();
         if (!isLeft(newest.restores(), recorded)) {
             return newest;
@@ -140,8 +188,11 @@ final class Candidates {
      * A chain has a term but no index. It is given the lowest position that is sure to be no later than its own, since
      * a seed that claimed too much could outrank a later tip in the next founding.
      */
-    private Offer newest() {
-        Offer newest = newestLogOrRecord();
+    private Offer newest(Predicate<Offer> eligible) {
+        Offer newest = countedLogs().stream()
+                .filter(eligible)
+                .reduce(nothing, Offer::newer)
+                .newer(record);
         Bytes state = newest.checkpoint().state();
         List<Long> fleets = fleetsRestores();
         ReplicaChain chain = newestChainByRestores.values().stream()
@@ -154,7 +205,8 @@ final class Candidates {
         LogPosition position = chain.term() == newest.term()
                 ? newest.position()
                 : new LogPosition(Terms.generation(chain.term()), Terms.raftTerm(chain.term()), 1);
-        return offer(new Checkpoint(position, states.withChain(state, chain.chain())), "a replica's chain");
+        Offer chained = offer(new Checkpoint(position, states.withChain(state, chain.chain())), "a replica's chain");
+        return eligible.test(chained) ? chained : newest;
     }
 
     /** The record's, unless most logs agree on later ones, as they do if the archive is away or has gone back. */
@@ -174,8 +226,8 @@ final class Candidates {
                 .toList();
     }
 
-    private Offer offer(Checkpoint checkpoint, String source) {
-        return new Offer(checkpoint, states.restores(checkpoint.state()), source);
+    Offer offer(Checkpoint checkpoint, String source) {
+        return new Offer(checkpoint, states.restores(checkpoint.state()), states.lineage(checkpoint.state()), source);
     }
 
     private static ReplicaChain newer(ReplicaChain one, ReplicaChain other) {

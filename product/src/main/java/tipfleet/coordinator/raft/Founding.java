@@ -26,12 +26,12 @@ import tipfleet.coordinator.raft.RecoveryArchive.Listing;
  *   <li>The founder <em>claims</em> a number at every member. A member that accepts stores the
  *       number, stops Raft, and answers with its state and a new nonce.
  *   <li>Once a majority has stopped, it reads the newest record, which tells what a restore has {@linkplain Candidates left}.
- *       If a log still counts, it stores the claim in the archive. That ends any lower generation, so no claim of too few members
- *       or of left ones may get there. The other members and the replicas get two seconds to send their states.
+ *       If a log still counts, and there is no {@link Dispute}, it stores the claim in the archive. That ends any lower generation,
+ *       so no claim of too few members or of left ones may get there. The other members and the replicas get two seconds to send their states.
  *   <li>Then the founder lists the archive. Any earlier would be too early: the old generation could record and serve
  *       another tip before it stopped, and the members that knew it could then go back to old disks.
  *   <li>The newest state of all is the <em>seed</em>. It is used once the archive's sealed history has been found to fit it.
- *   <li>A restore adds its id to the seed, and records that before anyone runs on it.
+ *   <li>A restore, which also settles a dispute, adds its id to the seed, and records that before anyone runs on it.
  * </ol>
  *
  * <p>Without the archive, every member must answer, and then answer again with the same nonce. Otherwise C could
@@ -193,6 +193,12 @@ final class Founding {
         if ((looked || claimStored) && candidates.logCount() == 0 && !restoring) {
             return new Abandoned(candidates.hasLeftLog() ? LEFT : "no node that answered has a log");
         }
+        Optional<Dispute> dispute = candidates.dispute();
+        if (dispute.isPresent() && (!hasRead || candidates.claimToLookFor().isPresent())) {
+            return new Pending();
+        } else if (dispute.isPresent() && !restoring) {
+            return new Abandoned(dispute.get().describe(candidates.undisputedSeed()));
+        }
         int taken = Math.max(candidates.highestGeneration(), listing == null ? 0 : listing.highestRival());
         if (taken >= generation.number()) {
             return new Outbid(taken);
@@ -211,8 +217,10 @@ final class Founding {
     /** The archive may be cut down to the seed, so what arrives after it has been asked does not count. */
     private Progress admitted(boolean restoring, long now) {
         if (admission == null && !archiveBusy && now >= archiveRetryAtNanos) {
-            boolean restores = candidates.logCount() == 0;
-            Seeded seeded = seeded(restores ? restored(candidates.seed()) : candidates.seed());
+            boolean disputed = candidates.dispute().isPresent();
+            boolean restores = disputed || candidates.logCount() == 0;
+            Offer seed = disputed ? candidates.undisputedSeed() : candidates.seed();
+            Seeded seeded = seeded(restores ? restored(seed) : seed);
             call(archive().admit(seeded.seed(), new Founder(restoring, candidates.replicasChains())), objection -> {
                 if (objection.isPresent()) {
                     admit(new Abandoned(objection.get()));
@@ -238,7 +246,7 @@ final class Founding {
         Checkpoint marked = new Checkpoint(
                 LogPosition.seedOf(generation.number()),
                 member.states().restored(seed.checkpoint().state(), generation.id()));
-        return new Offer(marked, member.states().restores(marked.state()), seed.source());
+        return candidates.offer(marked, seed.source());
     }
 
     /** An archive that takes no claim, or whose newest record is damaged, may still object to the seed. */
@@ -265,7 +273,8 @@ final class Founding {
                 || archiveTrouble == null
                 || !allPeersLackArchive()
                 || !silentMembers().isEmpty()
-                || !candidates.mostLogsAgree()) {
+                || !candidates.mostLogsAgree()
+                || candidates.dispute().isPresent()) {
             return false;
         }
         if (!askingAgain) {
@@ -285,16 +294,20 @@ final class Founding {
 
     /** An archive that is full or read-only takes no claim, but what the look finds there still counts. */
     private void callArchive(boolean gathered, boolean restoring, long now) {
-        if (majorityAtNanos.isEmpty() || archiveBusy || listing != null || now < archiveRetryAtNanos) {
+        if (majorityAtNanos.isEmpty() || archiveBusy || now < archiveRetryAtNanos) {
             return;
         }
-        if (claimStored) {
-            if (gathered) {
+        Optional<Integer> unsure = candidates.claimToLookFor();
+        if (unsure.isPresent()) {
+            call(archive().hasClaim(unsure.get()), found -> lookedForClaim(unsure.get(), found));
+        } else if (claimStored) {
+            if (gathered && listing == null) {
                 call(archive().list(generation, candidates.newestLogOrRecord().position()), this::listed);
             }
         } else if (!looked) {
             call(archive().newestSoundRecord(), this::looked);
-        } else if (restoring || candidates.logCount() > 0) {
+        } else if (restoring
+                || (candidates.logCount() > 0 && candidates.dispute().isEmpty())) {
             looked = false;
             call(archive().writeClaim(generation), _ -> claimWritten());
         }
@@ -313,6 +326,11 @@ final class Founding {
         looked = true;
         hasRead = true;
         record.ifPresent(candidates::addRecord);
+        archiveReplied(archiveTrouble);
+    }
+
+    private void lookedForClaim(int number, boolean found) {
+        candidates.lookedForClaim(number, found);
         archiveReplied(archiveTrouble);
     }
 

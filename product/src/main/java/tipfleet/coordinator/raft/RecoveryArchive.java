@@ -29,6 +29,8 @@ public interface RecoveryArchive {
 
     CompletableFuture<?> writeClaim(Generation claim);
 
+    CompletableFuture<Boolean> hasClaim(int number);
+
     /**
      * Stores the record, then lists the claims, and gives the highest number among them. A founder stores its claim and then
      * lists the records. So either it finds this record, or this call finds its claim.

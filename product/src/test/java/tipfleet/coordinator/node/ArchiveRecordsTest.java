@@ -18,6 +18,7 @@ import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
@@ -61,6 +62,24 @@ class ArchiveRecordsTest {
 
         records.writeClaim(new Generation(7, 2)).join();
         assertThat(list(LogPosition.START).highestRival()).isEqualTo(7);
+    }
+
+    @Test
+    void aClaimIsFoundByItsNumberAlone() {
+        records.writeClaim(new Generation(4, -1)).join();
+        records.writeClaim(OWN).join();
+
+        assertThat(List.of(0, 3, 4, 5, 7, 8))
+                .filteredOn(number -> records.hasClaim(number).join())
+                .containsExactly(4, 7);
+    }
+
+    @Test
+    void aStateNamesTheGenerationsThatItHasRunIn() {
+        Bytes state = StateEncoding.encode(
+                ReplicatedState.Snapshot.of(Chain.EMPTY.inGeneration(4).inGeneration(9), List.of()));
+
+        assertThat(new StateEncoding().lineage(state)).containsExactly(0, 4, 9);
     }
 
     @Test

@@ -31,6 +31,9 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     /** It proposes and records nothing, as with a quiet ledger. */
     boolean quiet;
 
+    /** As release 0.5.0 does, it knows of no restores and no lineage. */
+    boolean isOldRelease;
+
     boolean caughtUp;
     boolean replaced;
     boolean wantsChains;
@@ -72,7 +75,8 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
 
     void write(RaftMember member) {
         if (leads() && !quiet) {
-            long command = history.newCommand();
+            long command = history.newCommand(
+                    isOldRelease ? List.of() : history.lineage(state), Terms.generation(leadingTerm));
             proposed.add(new Proposal(command, recorded));
             member.propose(leadingTerm, List.of(bytes(command)));
             stateAtRecord.put(++recordNumber, state);
@@ -217,7 +221,14 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     @Override
     public List<Long> restores(Bytes of) {
         LongBuffer numbers = ByteBuffer.wrap(of.array()).asLongBuffer();
-        return IntStream.range(1, numbers.limit()).mapToObj(numbers::get).toList();
+        return IntStream.range(1, isOldRelease ? 1 : numbers.limit())
+                .mapToObj(numbers::get)
+                .toList();
+    }
+
+    @Override
+    public List<Integer> lineage(Bytes of) {
+        return history.lineage(number(of));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tipfleet.protocol.Terms;
 
 /**
@@ -35,6 +36,7 @@ final class CommitHistory {
 
     private final Map<Long, Long> parents = new HashMap<>();
     private final Map<Long, Integer> depths = new HashMap<>(Map.of(0L, 0));
+    private final Map<Long, List<Integer>> lineages = new HashMap<>(Map.of(0L, List.of(0)));
     private final Map<List<Long>, Long> nextInGeneration = new HashMap<>();
     private final NavigableMap<Long, Long> stateAtElection = new TreeMap<>();
     private final NavigableMap<Long, Long> owedByTerm = new TreeMap<>();
@@ -43,6 +45,20 @@ final class CommitHistory {
 
     long newCommand() {
         return ++lastCommand;
+    }
+
+    /** @param lineage that of the state which it will follow */
+    long newCommand(List<Integer> lineage, int generation) {
+        lineages.put(
+                newCommand(),
+                lineage.contains(generation)
+                        ? lineage
+                        : Stream.concat(lineage.stream(), Stream.of(generation)).toList());
+        return lastCommand;
+    }
+
+    List<Integer> lineage(long state) {
+        return lineages.get(state);
     }
 
     int depth(long state) {

@@ -49,8 +49,6 @@ class RandomRivalsTest {
             }
             cluster.drop = (from, to, message) -> live.contains(from) != live.contains(to);
             Runnable putArchiveBack = cluster.archive.backUp();
-            // Beside a log, the founding is no restore, and only the date ranks it. RestoresTest shows that limit.
-            boolean datesAreRight = live.getFirst().calendarOffsetNanos == 0;
             for (int step = 0; step < 25; step++) {
                 List<SimulatedMachine> side = random.nextBoolean() ? live : old;
                 SimulatedMachine one = side.get(random.nextInt(side.size()));
@@ -59,7 +57,7 @@ class RandomRivalsTest {
                     case 1 -> one.crash();
                     case 2 -> side.forEach(machine -> machine.pause(millis(random.nextInt(6000))));
                     case 3 -> cluster.archive.longestCallNanos = millis(1 + random.nextInt(500));
-                    case 4 -> restore(cluster, putArchiveBack, datesAreRight ? side.subList(0, 2) : side);
+                    case 4 -> restore(cluster, putArchiveBack, side.subList(0, 2));
                     default -> side.forEach(SimulatedMachine::start);
                 }
                 cluster.run(random.nextInt(5000));

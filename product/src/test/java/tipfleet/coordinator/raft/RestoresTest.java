@@ -75,23 +75,66 @@ class RestoresTest {
     @Test
     void oldHostsThatFoundOnAnArchiveThatWasPutBackCostTheRestoredFleetNoCommit() {
         Runnable putArchiveBack = cluster.archive.backUp();
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+
+        Rivals rivals = bootOldHostsAfter(putArchiveBack);
+        long claims = cluster.archive.foundings();
+
+        assertTheyStopAndSayWhy(restored, "`tipfleet restore` keeps the archive's record");
+        assertThat(cluster.archive.foundings())
+                .as("claims, each of which would end the old hosts' generation")
+                .isEqualTo(claims);
+        cluster.archive.deleteRecords();
+        assertProgressFrom(rivals.restored());
+    }
+
+    @Test
+    void aRestoreThenKeepsWhatTheOldHostsRecorded() {
+        Runnable putArchiveBack = cluster.archive.backUp();
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        Rivals rivals = bootOldHostsAfter(putArchiveBack);
+
+        restored.forEach(machine -> machine.member().restore());
+
+        assertProgressFrom(rivals.old());
+    }
+
+    @Test
+    void oneRestoredLogIsEnoughToStopSuchAFounding() {
+        Runnable putArchiveBack = cluster.archive.backUp();
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        bootOldHostsAfter(putArchiveBack);
+
+        restored.forEach(SimulatedMachine::crash);
+        restored.get(1).disk = new byte[0];
+        restored.subList(0, 2).forEach(SimulatedMachine::start);
+
+        assertTheyStopAndSayWhy(restored.subList(0, 2), "the log of c0");
+    }
+
+    @Test
+    void oldHostsOfAnOlderReleaseCostTheRestoredFleetNoCommitEither() {
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        old.forEach(machine -> machine.runsOldRelease = true);
+
+        Rivals rivals = bootOldHostsAfter(() -> {});
+
+        assertTheyStopAndSayWhy(restored, "`tipfleet restore` keeps the archive's record");
+        cluster.archive.deleteRecords();
+        assertProgressFrom(rivals.restored());
+    }
+
+    @Test
+    void oldHostsOfAnOlderReleaseFoundNoGeneration() {
         restoreOnNewHosts(0);
         cluster.history.owesNothing = true;
-        CheckingListener leader = cluster.leader().client();
-        leader.quiet = true;
-        cluster.run(200);
-        long committed = leader.state;
+        cluster.leader().client().quiet = true;
 
-        putArchiveBack.run();
+        old.forEach(machine -> machine.runsOldRelease = true);
         old.forEach(SimulatedMachine::start);
-        cluster.await("the old hosts run", 5000, a::votes);
-        cluster.run(1000);
-        old.forEach(SimulatedMachine::crash);
-        leader.quiet = false;
         cluster.run(8000);
 
-        boolean kept = cluster.history.contains(cluster.leader().client().state, committed);
-        KnownIssue.shows(() -> assertThat(kept).isTrue());
+        KnownIssue.shows(() -> assertThat(old).noneMatch(SimulatedMachine::votes));
     }
 
     @Test
@@ -151,10 +194,7 @@ class RestoresTest {
 
         List.of(a, b).forEach(SimulatedMachine::crash);
         List.of(a, b).forEach(SimulatedMachine::start);
-        for (int offer = 0; offer < 80; offer++) {
-            List.of(a, b).forEach(machine -> machine.member().offer(lost));
-            cluster.run(100);
-        }
+        offerFor8Seconds(lost, List.of(a, b));
 
         assertThat(cluster.history.contains(cluster.leader().client().state, served))
                 .isTrue();
@@ -162,26 +202,93 @@ class RestoresTest {
 
     @Test
     void norDoesItIfDisksWentBackWithTheArchiveSoThatNobodyRestored() {
-        byte[] snapshot = a.disk;
-        cluster.history.owesNothing = true;
-        loseAHistory(true);
-        a.disk = snapshot;
-        b.disk = new byte[0];
-        for (SimulatedMachine machine : List.of(a, b)) {
-            machine.calendarOffsetNanos = -TimeUnit.DAYS.toNanos(1);
-            machine.start();
-        }
-        cluster.awaitProgress(7500);
-        cluster.run(1000);
+        goBackWithTheArchive(-1);
         long served = a.client().state;
 
         old.forEach(SimulatedMachine::crash);
         old.forEach(SimulatedMachine::start);
+
+        assertTheyStopAndSayWhy(old, "One is in the log of c2");
+        old.forEach(machine -> machine.member().restore());
+        assertProgressFrom(served);
+        assertKeptThroughARestartOf(old);
+    }
+
+    @Test
+    void besideOneLogTheRecordStopsSuchAFoundingUntilTheLostDiskIsEmptied() {
+        goBackWithTheArchive(-1);
+        long served = b.client().state;
+
+        old.forEach(SimulatedMachine::crash);
+        List.of(b, c).forEach(SimulatedMachine::start);
+
+        assertTheyStopAndSayWhy(List.of(b, c), "one in the archive's record");
+        c.crash();
+        c.disk = new byte[0];
+        c.start();
+        assertProgressFrom(served);
+    }
+
+    @Test
+    void withoutTheArchiveMostLogsStopIt() {
+        goBackWithTheArchive(-1);
+        long served = a.client().state;
+
+        cluster.archive.away = true;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.run(30_000);
+
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+        cluster.archive.away = false;
+        c.crash();
+        assertProgressFrom(served);
+    }
+
+    @Test
+    void theChainOfALostReplicaStopsItTooAndARestorePassesOverThatChain() {
+        ReplicaChain lost = goBackWithTheArchive(-1);
+        long served = a.client().state;
+        List<SimulatedMachine> live = List.of(a, b);
+        live.forEach(SimulatedMachine::crash);
+        live.forEach(SimulatedMachine::start);
+
+        offerFor8Seconds(lost, live);
+        assertThat(live).noneMatch(SimulatedMachine::votes);
+        live.forEach(machine -> machine.member().restore());
+        offerFor8Seconds(lost, live);
+
+        assertProgressFrom(served);
+    }
+
+    @Test
+    void underRightDatesTheLostDiskStopsNothing() {
+        goBackWithTheArchive(0);
+
+        assertKeptThroughARestartOf(old);
+    }
+
+    @Test
+    void norDoesARecordThatLandedAfterTheClaimOfAGenerationThatLacksIt() {
+        cluster.allowOldDisks();
+        cluster.history.owesNothing = true;
+        List<byte[]> disks = old.stream().map(machine -> machine.disk).toList();
+        Checkpoint first = cluster.archive.newest();
+        assertKeptThroughARestartOf(old);
+        cluster.run(200);
+        Checkpoint late = cluster.archive.newest();
+        old.forEach(SimulatedMachine::crash);
         cluster.run(100);
+        cluster.archive.deleteRecords();
+        cluster.archive.land(first);
+        cluster.archive.refusesRecords = true;
+        old.forEach(machine -> machine.disk = disks.get(old.indexOf(machine)));
+        old.forEach(SimulatedMachine::start);
         cluster.awaitProgress(7500);
 
-        boolean kept = cluster.history.contains(cluster.leader().client().state, served);
-        KnownIssue.shows(() -> assertThat(kept).isTrue());
+        cluster.archive.land(late);
+
+        assertKeptThroughARestartOf(old);
     }
 
     @Test
@@ -225,6 +332,66 @@ class RestoresTest {
         old.forEach(machine -> machine.member().restore());
 
         cluster.awaitProgress(10_000);
+    }
+
+    /** What each side has committed. */
+    private record Rivals(long restored, long old) {}
+
+    /** The old hosts run for a second while the ledger is quiet. The restored leader then finds their claim. */
+    private Rivals bootOldHostsAfter(Runnable fault) {
+        cluster.history.owesNothing = true;
+        CheckingListener leader = cluster.leader().client();
+        leader.quiet = true;
+        cluster.run(200);
+        fault.run();
+        old.forEach(SimulatedMachine::start);
+        cluster.await("the old hosts run", 5000, a::votes);
+        cluster.run(1000);
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        Rivals rivals = new Rivals(
+                leader.state, CheckingListener.number(cluster.archive.newest().state()));
+        leader.quiet = false;
+        cluster.run(200);
+        return rivals;
+    }
+
+    /** Two nodes found by themselves, on an old disk and an empty one. Returns the chain that a replica had before. */
+    private ReplicaChain goBackWithTheArchive(long dateErrorDays) {
+        byte[] snapshot = a.disk;
+        cluster.history.owesNothing = true;
+        ReplicaChain lost = loseAHistory(dateErrorDays != 0);
+        a.disk = snapshot;
+        b.disk = new byte[0];
+        for (SimulatedMachine machine : List.of(a, b)) {
+            machine.calendarOffsetNanos = TimeUnit.DAYS.toNanos(dateErrorDays);
+            machine.start();
+        }
+        cluster.awaitProgress(7500);
+        cluster.run(1000);
+        return lost;
+    }
+
+    private void offerFor8Seconds(ReplicaChain chain, List<SimulatedMachine> machines) {
+        for (int offer = 0; offer < 80; offer++) {
+            machines.forEach(machine -> machine.member().offer(chain));
+            cluster.run(100);
+        }
+    }
+
+    private void assertTheyStopAndSayWhy(List<SimulatedMachine> machines, String detail) {
+        cluster.run(16_000);
+        assertThat(machines).noneMatch(SimulatedMachine::votes);
+        assertThat(machines)
+                .anySatisfy(machine ->
+                        assertThat(machine.member().obstacle().orElseThrow()).contains("two histories", detail));
+    }
+
+    private void assertProgressFrom(long committed) {
+        cluster.run(100);
+        cluster.awaitProgress(10_000);
+        assertThat(cluster.history.contains(cluster.leader().client().state, committed))
+                .isTrue();
     }
 
     private List<SimulatedMachine> restoreOnNewHosts(long dateErrorDays) {
@@ -282,9 +449,6 @@ class RestoresTest {
         long committed = cluster.leader().client().state;
         machines.forEach(SimulatedMachine::crash);
         machines.forEach(SimulatedMachine::start);
-        cluster.run(100);
-        cluster.awaitProgress(10_000);
-        assertThat(cluster.history.contains(cluster.leader().client().state, committed))
-                .isTrue();
+        assertProgressFrom(committed);
     }
 }

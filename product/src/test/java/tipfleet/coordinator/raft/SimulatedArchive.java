@@ -60,14 +60,31 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasClaim(int number) {
+        return call(() -> claims.stream().anyMatch(claim -> claim.number() == number));
+    }
+
+    @Override
     public CompletableFuture<Integer> writeRecord(Checkpoint record) {
         if (refusesRecords) {
             return CompletableFuture.failedFuture(new IOException("the archive is full"));
         }
         return write(() -> {
-            newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
+            land(record);
             return claims.stream().mapToInt(Generation::number).max().orElse(0);
         });
+    }
+
+    void land(Checkpoint record) {
+        newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
+    }
+
+    void deleteRecords() {
+        newest = null;
+    }
+
+    Checkpoint newest() {
+        return newest;
     }
 
     void damageNewestRecord() {

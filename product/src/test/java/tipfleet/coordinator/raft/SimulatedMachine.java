@@ -19,6 +19,7 @@ final class SimulatedMachine {
     byte[] disk = new byte[0];
     long calendarOffsetNanos;
     boolean holdsMovedSeat;
+    boolean runsOldRelease;
     boolean diskFull;
     boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
@@ -116,6 +117,7 @@ final class SimulatedMachine {
         long pausedUntil;
 
         Life() {
+            client.isOldRelease = runsOldRelease;
             RaftMember.Host host = new RaftMember.Host(
                     this,
                     archive,
