@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.protocol.ledger.Hash;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -40,6 +42,12 @@ final class AbandonedTips {
     /** Names those that have not settled here, oldest first. Their files are the caller's to discard. */
     void watch(List<BlockInfo> blocks) {
         unsettled = blocks;
+    }
+
+    /** One of those, whether or not its file is here. A client may still be on its branch. */
+    @Nullable
+    BlockInfo find(Hash hash) {
+        return unsettled.stream().filter(block -> block.hash().equals(hash)).findFirst().orElse(null);
     }
 
     /** Releases the oldest that the archive has, or can be given. One thread calls it. */

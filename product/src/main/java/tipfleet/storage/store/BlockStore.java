@@ -52,6 +52,7 @@ public final class BlockStore implements AutoCloseable {
     private final SharedHistory history;
     private final SealedHistory sealed;
     private final Archiver archiver;
+    private final AbandonedTips abandoned;
     private final Upkeep upkeep;
     private final Scrubber scrubber;
 
@@ -101,7 +102,7 @@ public final class BlockStore implements AutoCloseable {
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         archiver = new Archiver(history, settler, settings.policy(), budget, settings.timing());
-        AbandonedTips abandoned =
+        abandoned =
                 new AbandonedTips(keeper, uploader, budget, settings.timing().clock());
         upkeep = new Upkeep(history, archiver, cache, uploader, abandoned, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);
@@ -273,7 +274,7 @@ public final class BlockStore implements AutoCloseable {
      * final one, or is stored with its ancestors down to that.
      */
     public @Nullable Snapshot pin(Hash hash) {
-        return ChainSnapshot.pin(hash, keeper, sealed, files);
+        return ChainSnapshot.pin(hash, keeper, sealed, files, abandoned);
     }
 
     /** Deletes a block that will never settle. It does nothing to a settled block. */

@@ -40,6 +40,7 @@ final class ChainSnapshot implements Snapshot {
     private final WindowKeeper keeper;
     private final SealedHistory sealed;
     private final BlockFiles files;
+    private final AbandonedTips abandoned;
 
     private ChainSnapshot(
             BlockHeader header,
@@ -47,8 +48,10 @@ final class ChainSnapshot implements Snapshot {
             long finalHeight,
             WindowKeeper keeper,
             SealedHistory sealed,
-            BlockFiles files) {
+            BlockFiles files,
+            AbandonedTips abandoned) {
         this.keeper = keeper;
+        this.abandoned = abandoned;
         this.header = header;
         this.newestFirst = chain.toArray(IndexedBlock[]::new);
         List<BlockIndex> indexes = chain.stream().map(IndexedBlock::index).toList();
@@ -61,7 +64,7 @@ final class ChainSnapshot implements Snapshot {
     }
 
     /** Null if the block is not held. */
-    static @Nullable ChainSnapshot pin(Hash hash, WindowKeeper keeper, SealedHistory sealed, BlockFiles files) {
+    static @Nullable ChainSnapshot pin(Hash hash, WindowKeeper keeper, SealedHistory sealed, BlockFiles files, AbandonedTips abandoned) {
         while (true) {
             Window window = keeper.window();
             List<IndexedBlock> chain = window.chain(hash, files::isDamaged);
@@ -75,7 +78,7 @@ final class ChainSnapshot implements Snapshot {
                 BlockInfo block = chain.isEmpty()
                         ? Objects.requireNonNull(top)
                         : chain.getFirst().info();
-                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), keeper, sealed, files);
+                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), keeper, sealed, files, abandoned);
             }
             retained.forEach(IndexedBlock::close);
         }
@@ -278,21 +281,23 @@ final class ChainSnapshot implements Snapshot {
             return files.reader(info);
         }
         BlockInfo recent = inWindow(block.hash());
-        if (recent != null) {
+        if (recent != null && keeper.hasFile(recent)) {
             return files.reader(recent);
         }
-        BlockInfo old = inRuns(block.hash());
+        BlockInfo old = recent != null ? recent : inRuns(block.hash());
         if (old == null) {
             throw new HistoryUnavailableException("the abandoned block " + block + " is no longer stored here", null);
         }
         return files.archiveReader(old);
     }
 
+    /** The window's blocks, and the abandoned tips that it has let go. In this order, one that is settling is not missed. */
     private @Nullable BlockInfo inWindow(Hash hash) {
+        BlockInfo watched = abandoned.find(hash);
         Window window = keeper.window();
         IndexedBlock unsettled = window.unsettled().get(hash);
         Settled settled = window.entry(hash);
-        return unsettled != null ? unsettled.info() : settled != null ? settled.block() : null;
+        return unsettled != null ? unsettled.info() : settled != null ? settled.block() : watched;
     }
 
     private @Nullable BlockInfo inRuns(Hash hash) {

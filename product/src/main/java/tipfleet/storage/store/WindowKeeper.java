@@ -85,6 +85,13 @@ final class WindowKeeper implements AutoCloseable {
         return entry.abandoned() && released.contains(entry.block());
     }
 
+    /** Whether the window keeps a file of that block. */
+    boolean hasFile(BlockInfo block) {
+        Window now = window;
+        Settled entry = now.entry(block.hash());
+        return entry == null ? now.unsettled().containsKey(block.hash()) : !isReleased(entry);
+    }
+
     /** The archive has this abandoned tip. Its file goes now if it has settled, and otherwise when it does at the latest. */
     void release(BlockInfo block) throws IOException {
         holding(changes.writeLock(), () -> {

@@ -78,6 +78,40 @@ class RoomTest {
     }
 
     @Test
+    void anAbandonedTipThatHasGivenWayIsStillFoundAndReadBeforeAndAfterItSettles() throws IOException {
+        try (BlockStore store = open(8 << 20, RunPolicy.DEFAULT)) {
+            Block first = names.block(10, Stores.ORIGIN, 5);
+            Stores.addAndSettle(store, first, false);
+            Block left = names.child(first, 200);
+            List<BlockInfo> abandoned = new ArrayList<>(List.of(Stores.add(store, left)));
+            while (store.usage().unsealedBytes() < 1_500_000) {
+                abandoned.add(Stores.add(store, names.child(first, 200)));
+            }
+            store.upkeep().abandoned(abandoned);
+            work(store);
+            assertThat(store.inventory().released()).contains(abandoned.getFirst());
+            store.discard(left.hash());
+
+            assertIsRead(left, store.pin(first.hash()));
+
+            store.settle(new Settled(1, abandoned.getFirst(), true));
+            store.upkeep().abandoned(abandoned.subList(1, abandoned.size()));
+            assertIsRead(left, store.pin(first.hash()));
+            assertThat(store.path(left.hash())).doesNotExist();
+        }
+    }
+
+    private static void assertIsRead(Block abandoned, Snapshot pinned) {
+        try (pinned) {
+            assertThat(pinned.storedBlock(abandoned.hash())).isEqualTo(abandoned.header());
+            Stores.waiting(() -> assertThat(pinned.transactions(abandoned.header(), 0, Integer.MAX_VALUE))
+                            .map(StoredTransaction::transaction)
+                            .isEqualTo(abandoned.transactions()))
+                    .run();
+        }
+    }
+
+    @Test
     void aWideRunOfRecordsIsEvictedLikeAnyCache() throws IOException {
         long budget = 7 << 20;
         try (BlockStore store = open(budget, new RunPolicy(16, 0, 4, 64 << 10, 7, 3))) {
