@@ -1,5 +1,6 @@
 package tipfleet.testing;
 
+import java.time.Duration;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -55,6 +56,7 @@ public final class CrashableDisk {
     private long changesLeft;
     private long changes;
     private boolean powerLost;
+    private volatile Duration clockBehind = Duration.ZERO;
 
     /** What is in the folder already counts as synced. */
     public CrashableDisk(Path folder) throws IOException {
@@ -75,6 +77,15 @@ public final class CrashableDisk {
     /** Every read of that file fails from now on, as at a bad sector. A file that replaces it is sound. */
     public synchronized void makeUnreadable(Path file) throws IOException {
         inode(file.toFile().toPath()).unreadable = true;
+    }
+
+    /** Files' times are that much earlier from now on, as on a server with another date. */
+    public void setClockBehind(Duration behind) {
+        clockBehind = behind;
+    }
+
+    Duration clockBehind() {
+        return clockBehind;
     }
 
     /** Whether a change has been refused since the last crash. */

@@ -1,5 +1,8 @@
 package tipfleet.testing;
 
+import java.nio.file.attribute.FileTime;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -145,7 +148,17 @@ final class CrashableProvider extends FileSystemProvider {
     @Override
     public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
             throws IOException {
-        return REAL.readAttributes(unwrap(path), type, options);
+        A real = REAL.readAttributes(unwrap(path), type, options);
+        Duration behind = disk.clockBehind();
+        return behind.isZero()
+                ? real
+                : type.cast(Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {type},
+                        (_, method, arguments) -> {
+                            Object value = method.invoke(real, arguments);
+                            return value instanceof FileTime time ? FileTime.from(time.toInstant().minus(behind)) : value;
+                        }));
     }
 
     @Override

@@ -159,9 +159,9 @@ public final class FolderStore implements ObjectStore {
             }
             createBelowRoot(drafts);
             Path draft = drafts.resolve(UUID.randomUUID().toString());
-            deleteAbandonedDrafts();
             try (InputStream in = content.call()) {
                 try (OutputStream out = Files.newOutputStream(draft)) {
+                    deleteAbandonedDrafts(Files.getLastModifiedTime(draft).toInstant());
                     if (!Checksum.copy(in, out).equals(checksum)) {
                         throw new IOException("the bytes do not match their checksum");
                     }
@@ -211,8 +211,9 @@ public final class FolderStore implements ObjectStore {
         } while (!folder.equals(root));
     }
 
-    private void deleteAbandonedDrafts() throws Exception {
-        Instant oldest = Instant.now().minus(ABANDONED_DRAFT_AGE);
+    /** @param now by the clock that stamps the folder's files, which may be hours from this machine's */
+    private void deleteAbandonedDrafts(Instant now) throws Exception {
+        Instant oldest = now.minus(ABANDONED_DRAFT_AGE);
         try (DirectoryStream<Path> all = Files.newDirectoryStream(drafts)) {
             for (Path draft : all) {
                 ifPresent(() ->

@@ -1,5 +1,6 @@
 package tipfleet.storage.archive;
 
+import tipfleet.testing.CrashableDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -113,6 +114,20 @@ class FolderStoreTest extends ObjectStoreContract {
         store.put("second", DIGITS, TIMEOUT);
 
         assertThat(draft).doesNotExist();
+    }
+
+    @Test
+    void writerWhoseDateIsAheadOfTheFoldersLeavesOthersDraftsAlone() throws IOException {
+        store.put("first", DIGITS, TIMEOUT);
+        Path draft = Files.write(folder.resolve("archive/.drafts/in-use"), DIGITS);
+        CrashableDisk share = new CrashableDisk(folder);
+        share.setClockBehind(Duration.ofHours(2));
+
+        try (ObjectStore ahead = new FolderStore(share.root().resolve("archive"))) {
+            ahead.put("second", DIGITS, TIMEOUT);
+        }
+
+        assertThat(draft).exists();
     }
 
     private ObjectStore afterEachCall(Callable<?> action) {
