@@ -151,7 +151,7 @@ class BackupCommandIT {
         SortedRun wide = new SortedRun(RunKind.TRANSACTIONS, sound.firstHeight(), sound.topHeight(), 1, 0);
         Catalog lost = sound.with(List.of(new SizedRun(wide, 1, 1)));
         Files.write(
-                copy.resolve("catalogs/1/%016x-lost".formatted(~lost.settledCount())),
+                copy.resolve("catalogs/1/%016x-00000001-00000000".formatted(~lost.settledCount())),
                 ChecksummedFrames.frame(new Codec<>(Catalog.class).encode(lost)));
 
         assertEnds(0, backUp(live, copy));

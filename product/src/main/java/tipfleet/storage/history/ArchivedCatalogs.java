@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +38,8 @@ import tipfleet.storage.run.Catalog;
 public final class ArchivedCatalogs {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedCatalogs.class);
     private static final String PREFIX = "catalogs/1/";
-    private static final Pattern GENERATION = Pattern.compile("-g([0-9a-f]{8})");
+    private static final Pattern NAME = Pattern.compile(
+            PREFIX + "(?<count>[89a-f][0-9a-f]{15})(-[0-9a-f]{8}){2}(-g(?<generation>[0-9a-f]{8}))?(-again)?");
     private static final Codec<Catalog> CODEC = new Codec<>(Catalog.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -87,7 +88,7 @@ public final class ArchivedCatalogs {
 
     /** All but those that the chain has lost, best first. Some may be of a later generation. */
     public List<Listed> list() throws IOException {
-        return archive.listAll(PREFIX, TIMEOUT).stream()
+        return listAll(TIMEOUT).stream()
                 .map(object -> new Listed(object.key(), stamp(object.key())))
                 .filter(listed -> !listed.stamp().isLostTo(standing.chain()))
                 .toList();
@@ -219,7 +220,7 @@ public final class ArchivedCatalogs {
     /** For a backup's copy, which has one catalog. */
     void deleteAllBut(Catalog kept) throws IOException {
         String key = key(kept, content(kept));
-        for (StoredObject other : archive.listAll(PREFIX, TIMEOUT)) {
+        for (StoredObject other : listAll(TIMEOUT)) {
             if (!other.key().startsWith(key)) {
                 archive.delete(other.key(), TIMEOUT);
             }
@@ -245,8 +246,17 @@ public final class ArchivedCatalogs {
                         LogStamp.of(standing.chain(), catalog.settledCount()).generation());
     }
 
+    /** It passes over any other object there, such as a copying tool may leave. */
+    private List<StoredObject> listAll(Duration timeout) throws IOException {
+        return archive.listAll(PREFIX, timeout).stream().filter(ArchivedCatalogs::isCatalog).toList();
+    }
+
+    private static boolean isCatalog(StoredObject object) {
+        return NAME.matcher(object.key()).matches();
+    }
+
     private List<StoredObject> listOwn(Duration timeout) throws IOException {
-        return archive.listAll(PREFIX, timeout).stream().filter(this::isOwn).toList();
+        return listAll(timeout).stream().filter(this::isOwn).toList();
     }
 
     private List<StoredObject> listNewestOwn(Duration timeout) throws IOException {
@@ -257,7 +267,7 @@ public final class ArchivedCatalogs {
     }
 
     private boolean isOwn(StoredObject catalog) {
-        return stamp(catalog.key()).isOf(standing.chain());
+        return isCatalog(catalog) && stamp(catalog.key()).isOf(standing.chain());
     }
 
     /** All that the newest catalogs say, and what they lack. */
@@ -324,7 +334,7 @@ public final class ArchivedCatalogs {
 
     /** Some readers could not tell them from the fleet's, such as a replica of release 0.5.0. */
     private void deleteDisowned() throws IOException {
-        for (StoredObject listed : archive.listAll(PREFIX, TIMEOUT)) {
+        for (StoredObject listed : listAll(TIMEOUT)) {
             if (stamp(listed.key()).isLostTo(standing.chain())
                     || standing.disowns(lastRead.getOrDefault(listed.key(), Catalog.EMPTY))) {
                 LOG.error("deleting {}, which is of a history that the fleet has left", listed.key());
@@ -338,10 +348,11 @@ public final class ArchivedCatalogs {
     }
 
     private static LogStamp stamp(String key) {
-        Matcher generation = GENERATION.matcher(key);
+        MatchResult name = NAME.matcher(key).results().findFirst().orElseThrow();
+        String generation = name.group("generation");
         return new LogStamp(
-                generation.find() ? HexFormat.fromHexDigits(generation.group(1)) : LogStamp.UNNAMED,
-                ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES));
+                generation == null ? LogStamp.UNNAMED : HexFormat.fromHexDigits(generation),
+                ~HexFormat.fromHexDigitsToLong(name.group("count")));
     }
 
     /** Null if it is damaged, or has been collected since it was listed. */

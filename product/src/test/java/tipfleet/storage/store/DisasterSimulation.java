@@ -206,7 +206,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
             story.add("of the lost history");
             chosen.objects().keySet().stream()
                     .filter(key -> !backup.objects().containsKey(key))
-                    .forEach(fleet.lostKeys::add);
+                    .forEach(fleet.foreignKeys::add);
             ofLostHistory = null;
         }
         objects.putAll(chosen.objects());

@@ -229,6 +229,23 @@ class PutBackTest {
     }
 
     @Test
+    void objectsThatACopyingToolLeavesAmongTheCatalogsStopNothing() throws IOException {
+        ArchivedCatalogs catalogs = new ArchivedCatalogs(fleet.archive);
+        ArchivedCatalogs.Listed newest = catalogs.list().getFirst();
+        List<String> strays = List.of("catalogs/1/Thumbs.db", newest.key() + ".partial");
+        for (String stray : strays) {
+            fleet.bucket.put(stray, new byte[1], Archives.TIMEOUT);
+        }
+        fleet.foreignKeys.addAll(strays);
+
+        fleet.grow(6);
+        fleet.rest();
+
+        assertThat(catalogs.read().settledCount()).isGreaterThan(newest.settledCount());
+        assertThat(catalogs.list()).map(ArchivedCatalogs.Listed::key).doesNotContainAnyElementsOf(strays);
+    }
+
+    @Test
     void aRewoundStoreForgetsItsLostHistoryAndGivesEveryBlockToTheArchive() throws IOException {
         fleet.stop(ID);
         fleet.stop("replica-1");

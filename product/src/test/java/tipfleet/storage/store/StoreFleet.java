@@ -94,8 +94,8 @@ final class StoreFleet implements AutoCloseable {
     /** How many entries the chain remembers. */
     int remembered = Integer.MAX_VALUE;
 
-    /** The keys that a backup of a lost history has brought. No replica waits to skip to a catalog among them. */
-    final Set<String> lostKeys = new HashSet<>();
+    /** Keys that are not of the fleet's history. No replica waits to skip to a catalog among them. */
+    final Set<String> foreignKeys = new HashSet<>();
 
     /** All that has been published and settled up to some moment. */
     record Ledger(List<Block> chain, List<Settled> log) {}
@@ -377,7 +377,7 @@ final class StoreFleet implements AutoCloseable {
 
     private long sealedInArchive() {
         return bucket.keys().stream()
-                .filter(key -> key.startsWith("catalogs/") && !lostKeys.contains(key))
+                .filter(key -> key.startsWith("catalogs/") && !foreignKeys.contains(key))
                 .mapToLong(key -> ~HexFormat.fromHexDigitsToLong(key, 11, 27))
                 .max()
                 .orElse(0);
