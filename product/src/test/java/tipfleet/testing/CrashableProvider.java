@@ -1,8 +1,5 @@
 package tipfleet.testing;
 
-import java.nio.file.attribute.FileTime;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -10,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static tipfleet.testing.CrashableFileSystem.unwrap;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
@@ -26,7 +24,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.spi.FileSystemProvider;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -153,11 +153,11 @@ final class CrashableProvider extends FileSystemProvider {
         return behind.isZero()
                 ? real
                 : type.cast(Proxy.newProxyInstance(
-                        getClass().getClassLoader(),
-                        new Class<?>[] {type},
-                        (_, method, arguments) -> {
+                        getClass().getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                             Object value = method.invoke(real, arguments);
-                            return value instanceof FileTime time ? FileTime.from(time.toInstant().minus(behind)) : value;
+                            return value instanceof FileTime time
+                                    ? FileTime.from(time.toInstant().minus(behind))
+                                    : value;
                         }));
     }
 

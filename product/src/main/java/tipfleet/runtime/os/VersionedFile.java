@@ -3,8 +3,6 @@ package tipfleet.runtime.os;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,17 +35,16 @@ public record VersionedFile(Path path, String format) {
         return Optional.of(decoder.apply(frames.getLast()));
     }
 
-    /** A bad sector counts as damage. An interrupt, or a failure to open the file, does not. */
+    /** A bad sector counts as damage. */
     private byte[] readableBytes() throws IOException {
-        try (InputStream in = Files.newInputStream(path)) {
-            try {
-                return in.readAllBytes();
-            } catch (ClosedChannelException e) {
+        try {
+            return Files.readAllBytes(path);
+        } catch (IOException e) {
+            if (!ReadFailures.isDisksError(e)) {
                 throw e;
-            } catch (IOException e) {
-                LOG.warn("cannot read {}: {}", path, e.getMessage());
-                return new byte[0];
             }
+            LOG.warn("cannot read {}: {}", path, e.getMessage());
+            return new byte[0];
         }
     }
 

@@ -94,13 +94,13 @@ public final class Archive implements ObjectStore {
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
         Deadline deadline = Deadline.after(timeout);
-        store.put(key, content, leftAfterCheck(timeout));
+        store.put(key, content, leftAfterCheck(deadline));
         confirmWrite(deadline);
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        Duration left = leftAfterCheck(timeout);
+        Duration left = leftAfterCheck(Deadline.after(timeout));
         Deadline deadline = Deadline.after(transfers.allowed(key, left));
         try {
             store.put(key, file, checksum, deadline.left());
@@ -113,7 +113,7 @@ public final class Archive implements ObjectStore {
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
         Deadline deadline = Deadline.after(timeout);
-        store.putIfAbsent(key, content, leftAfterCheck(timeout));
+        store.putIfAbsent(key, content, leftAfterCheck(deadline));
         confirmWrite(deadline);
     }
 
@@ -155,7 +155,7 @@ public final class Archive implements ObjectStore {
 
     @Override
     public void delete(String key, Duration timeout) throws ArchiveAwayException {
-        store.delete(key, leftAfterCheck(timeout));
+        store.delete(key, leftAfterCheck(Deadline.after(timeout)));
     }
 
     @Override
@@ -181,9 +181,8 @@ public final class Archive implements ObjectStore {
         return failure;
     }
 
-    private Duration leftAfterCheck(Duration timeout) throws ArchiveAwayException {
-        Deadline deadline = Deadline.after(timeout);
-        check(timeout);
+    private Duration leftAfterCheck(Deadline deadline) throws ArchiveAwayException {
+        check(deadline.left());
         return deadline.left();
     }
 

@@ -1,6 +1,7 @@
 package tipfleet.storage.blockfile;
 
 import java.io.IOException;
+import tipfleet.runtime.os.ReadFailures;
 
 /** A file does not hold the bytes that were written to it. */
 public final class DamagedFileException extends IOException {
@@ -10,12 +11,9 @@ public final class DamagedFileException extends IOException {
         super(message);
     }
 
-    /**
-     * Takes a failure to read a local file. A disk's own error, as at a bad sector, comes as a bare {@link IOException}, and is damage.
-     * An interrupt, or a failure to open such as too many open files, has a class of its own, and says nothing about the bytes.
-     */
+    /** Takes a failure to read a local file, and makes it one of these if it is the disk's own error. */
     public static IOException classify(IOException failure) {
-        if (failure.getClass() != IOException.class) {
+        if (!ReadFailures.isDisksError(failure)) {
             return failure;
         }
         DamagedFileException damage = new DamagedFileException("the file cannot be read: " + failure.getMessage());

@@ -248,7 +248,9 @@ public final class ArchivedCatalogs {
 
     /** It passes over any other object there, such as a copying tool may leave. */
     private List<StoredObject> listAll(Duration timeout) throws IOException {
-        return archive.listAll(PREFIX, timeout).stream().filter(ArchivedCatalogs::isCatalog).toList();
+        return archive.listAll(PREFIX, timeout).stream()
+                .filter(ArchivedCatalogs::isCatalog)
+                .toList();
     }
 
     private static boolean isCatalog(StoredObject object) {

@@ -1,7 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.protocol.ledger.Hash;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -9,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.TaskStep;
@@ -47,7 +47,10 @@ final class AbandonedTips {
     /** One of those, whether or not its file is here. A client may still be on its branch. */
     @Nullable
     BlockInfo find(Hash hash) {
-        return unsettled.stream().filter(block -> block.hash().equals(hash)).findFirst().orElse(null);
+        return unsettled.stream()
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Releases the oldest that the archive has, or can be given. One thread calls it. */

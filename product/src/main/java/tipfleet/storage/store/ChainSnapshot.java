@@ -64,7 +64,8 @@ final class ChainSnapshot implements Snapshot {
     }
 
     /** Null if the block is not held. */
-    static @Nullable ChainSnapshot pin(Hash hash, WindowKeeper keeper, SealedHistory sealed, BlockFiles files, AbandonedTips abandoned) {
+    static @Nullable ChainSnapshot pin(
+            Hash hash, WindowKeeper keeper, SealedHistory sealed, BlockFiles files, AbandonedTips abandoned) {
         while (true) {
             Window window = keeper.window();
             List<IndexedBlock> chain = window.chain(hash, files::isDamaged);
@@ -78,7 +79,8 @@ final class ChainSnapshot implements Snapshot {
                 BlockInfo block = chain.isEmpty()
                         ? Objects.requireNonNull(top)
                         : chain.getFirst().info();
-                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), keeper, sealed, files, abandoned);
+                return new ChainSnapshot(
+                        block.header(), chain, top == null ? -1 : top.height(), keeper, sealed, files, abandoned);
             }
             retained.forEach(IndexedBlock::close);
         }

@@ -1,6 +1,5 @@
 package tipfleet.storage.archive;
 
-import tipfleet.testing.CrashableDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tipfleet.testing.CrashableDisk;
 import tipfleet.testing.PowerCuts;
 
 class FolderStoreTest extends ObjectStoreContract {
