@@ -14,4 +14,4 @@ A second look showed that a claim or move which the source could not read was le
 The copy still has one record. A repeat of the backup writes it anew.
 
 **Tests.** `BackupCommandIT`: `anArchiveIsNotCopiedOntoItselfUnderAnotherName`, `bundlesClaimsAndMovesThatAreCutShortInTheCopyAreRepaired`,
-`aPartThatIsCutShortInTheCopyAndGoneFromTheArchiveIsNamed` and `aCopyOutlastsDamageToACatalog`.
+`aPartThatIsCutShortInTheCopyAndGoneFromTheArchiveIsNamed` and `aCopyOutlastsDamageToACatalogAndToItsRecord`.

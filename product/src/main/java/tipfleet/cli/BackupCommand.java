@@ -1,7 +1,6 @@
 package tipfleet.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -10,7 +9,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tipfleet.coordinator.node.ArchiveBackup;
 import tipfleet.protocol.chain.Tip;
-import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.RcloneStore;
@@ -39,12 +37,18 @@ final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Path scratch = Files.createTempDirectory("tipfleet-backup");
-        scratch.toFile().deleteOnExit();
-        ArchiveBackup backup = new ArchiveBackup(open(source, scratch), open(copy, scratch));
-        // The one place that cleans up, whether the command ends by itself or by a signal.
+        BackupScratch scratch = BackupScratch.create();
+        Path folder = scratch.folder();
+        ArchiveBackup backup;
+        try {
+            backup = new ArchiveBackup(open(source, folder), open(copy, folder));
+        } catch (IOException | RuntimeException e) {
+            scratch.close();
+            throw e;
+        }
+        // From here on it is the one place that cleans up, whether the command ends by itself or by a signal.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(backup, scratch)));
-        return report(backup.run(scratch, uploadWait));
+        return report(backup.run(folder, uploadWait));
     }
 
     private int report(ArchiveBackup.Result result) {
@@ -58,13 +62,12 @@ final class BackupCommand implements Callable<Integer> {
         return result.losses() > 0 ? 1 : 0;
     }
 
-    private static void cleanUp(ArchiveBackup backup, Path scratch) {
-        try {
+    private static void cleanUp(ArchiveBackup backup, BackupScratch scratch) {
+        try (scratch) {
             backup.release();
-            Folders.delete(scratch);
         } catch (IOException e) {
-            System.err.println(
-                    "tipfleet: see that the archive's object `hold`, and " + scratch + ", are gone: " + e.getMessage());
+            System.err.println("tipfleet: see that the archive's object `hold`, and " + scratch.folder()
+                    + ", are gone: " + e.getMessage());
         }
     }
 

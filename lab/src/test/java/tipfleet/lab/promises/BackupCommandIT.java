@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -135,11 +136,14 @@ class BackupCommandIT {
     }
 
     @Test
-    void aCopyOutlastsDamageToACatalog() throws Exception {
+    void aCopyOutlastsDamageToACatalogAndToItsRecord() throws Exception {
         assertEnds(0, backUp(live, copy));
 
         cut(find(copy, "catalogs/"));
+        cut(find(copy, ArchiveKeys.RECORDS));
 
+        assertThat(ArchiveRecords.newestChain(Archives.inFolder(copy)))
+                .isEqualTo(ArchiveRecords.newestChain(Archives.inFolder(live)));
         assertThat(new ArchivedCatalogs(Archives.inFolder(copy)).read())
                 .isEqualTo(new ArchivedCatalogs(Archives.inFolder(live)).read());
         assertRestoresToTheLastTip();
@@ -187,6 +191,28 @@ class BackupCommandIT {
             backup.destroyForcibly();
         }
         assertThat(live.resolve(ArchiveKeys.HOLD)).doesNotExist();
+        assertThat(temporary).isEmptyDirectory();
+    }
+
+    @Test
+    void theNextBackupDeletesTheTemporaryFolderOfOneThatWasKilledAndNoOther() throws Exception {
+        Files.delete(file(live, blocks.getLast()));
+        Path temporary = Files.createDirectory(directory.resolve("temporary"));
+        ProcessBuilder waiting = Launcher.command("backup", "--upload-wait=10m", live, copy);
+        ProcessBuilder refused = Launcher.command("backup", directory.resolve("absent"), copy);
+        Stream.of(waiting, refused)
+                .forEach(command -> Launcher.addJvmOptions(command, "-Djava.io.tmpdir=" + temporary));
+        Process backup = waiting.inheritIO().redirectOutput(Redirect.DISCARD).start();
+        try {
+            await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(live.resolve(ArchiveKeys.HOLD)));
+            assertEnds(2, Launcher.run(refused));
+            assertThat(temporary).isNotEmptyDirectory();
+        } finally {
+            backup.destroyForcibly().waitFor();
+        }
+
+        assertEnds(2, Launcher.run(refused));
+
         assertThat(temporary).isEmptyDirectory();
     }
 

@@ -89,6 +89,7 @@ public final class ArchiveBackup {
         copies.deleteBeyond(earlier.settledCount());
         history.commit();
         copy.put(record.key(), record.content().array(), TIMEOUT);
+        copy.put(ArchiveKeys.SPARE_RECORD, record.content().array(), TIMEOUT);
 
         for (String older : RecoveryKeys.RECORDS.all(copy, TIMEOUT)) {
             if (older.compareTo(record.key()) > 0) {

@@ -155,7 +155,13 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     private static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
-        byte[] content = ReadBack.get(archive, key, TIMEOUT).orElse(new byte[0]);
+        Optional<Stored> stored = read(archive, key, key);
+        return stored.isPresent() ? stored : read(archive, key, ArchiveKeys.SPARE_RECORD);
+    }
+
+    /** The record of that key, if the object is a sound copy of it. */
+    private static Optional<Stored> read(ObjectStore archive, String key, String object) throws IOException {
+        byte[] content = ReadBack.get(archive, object, TIMEOUT).orElse(new byte[0]);
         List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
         Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
                 ? CODEC.decode(frames.getLast())

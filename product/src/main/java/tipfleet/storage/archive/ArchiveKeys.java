@@ -16,6 +16,9 @@ public final class ArchiveKeys {
     /** An operator's tool makes it. While it exists, no run or catalog is deleted. */
     public static final String HOLD = "hold";
 
+    /** A second copy of a backup's only record. */
+    public static final String SPARE_RECORD = "spare-record";
+
     public static final String CLAIMS = "claims/";
     public static final String MOVES = "moves/";
     public static final String RECORDS = "records/";

@@ -365,8 +365,12 @@ class PutBackTest {
                         .toList()));
         fleet.rest();
         assertThat(fleet.log).contains(lost.top()).isNotEqualTo(lostLog);
+        Catalog own = new ArchivedCatalogs(fleet.archive).read();
 
         putBack(ofLostHistory);
+        fleet.rest();
+
+        assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(own);
         fleet.grow(6);
         fleet.rest();
 

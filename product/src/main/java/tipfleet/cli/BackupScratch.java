@@ -1,0 +1,50 @@
+package tipfleet.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.Folders;
+
+/** A backup's temporary folder. A process that is killed cannot delete its own, so each holds a lock, and deletes those that have none. */
+record BackupScratch(Path folder, FileChannel lock) implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupScratch.class);
+    private static final String PREFIX = "tipfleet-backup";
+    private static final String LOCK = "lock";
+
+    static BackupScratch create() throws IOException {
+        Path folder = Files.createTempDirectory(PREFIX);
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(folder.resolve(".."), PREFIX + "*")) {
+            all.forEach(BackupScratch::deleteIfAbandoned);
+        }
+        // It gets its name only once it is locked, or another backup could take this folder for abandoned.
+        Path draft = folder.resolve(LOCK + ".new");
+        FileChannel lock = FileChannel.open(draft, CREATE_NEW, WRITE);
+        lock.lock();
+        Files.move(draft, folder.resolve(LOCK));
+        return new BackupScratch(folder, lock);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            Folders.delete(folder);
+        }
+    }
+
+    private static void deleteIfAbandoned(Path folder) {
+        try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), WRITE)) {
+            if (lock.tryLock() != null) {
+                Folders.delete(folder);
+            }
+        } catch (IOException e) {
+            LOG.debug("leaving {}, which is new or another user's: {}", folder, e.toString());
+        }
+    }
+}
