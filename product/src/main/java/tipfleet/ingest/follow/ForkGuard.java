@@ -27,7 +27,8 @@ import tipfleet.protocol.ledger.Hash;
  * if every node has been off 6b's branch since the follower started is it enough that 6b stands still.
  *
  * <p>A may be all that the follower sees, after a start or through a balancer. So in every case the branch must also show
- * that it is alive: its head is newer than 6b, or it grows. Until then the head stays, and is only in doubt.
+ * that it is alive: it grows, or A moved to it while the follower watched, and its head is newer than 6b. Until then the
+ * head stays, and is only in doubt. A newer head alone shows nothing, since a block that lost may be the newest.
  */
 final class ForkGuard {
     private static final int STILL_INTERVALS = 3;
@@ -126,8 +127,9 @@ final class ForkGuard {
         boolean mayReplaceHead() {
             synchronized (ForkGuard.this) {
                 Sighting now = requireNonNull(last);
+                boolean seenToMove = movedSinceFleetHead || had.contains(now.fleetHead().hash());
                 boolean alive = now.peerless()
-                        || now.nodeHead().time() > now.fleetHead().time()
+                        || (seenToMove && now.nodeHead().time() > now.fleetHead().time())
                         || now.nodeHead().height() > heightAtStance;
                 return alive && outweighsHead(now);
             }

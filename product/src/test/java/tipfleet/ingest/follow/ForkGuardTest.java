@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.follow.ForkGuard.Sighting;
 import tipfleet.ingest.follow.ForkGuard.Stance;
 import tipfleet.ingest.follow.ForkGuard.Witness;
@@ -52,8 +54,8 @@ class ForkGuardTest {
     @Test
     void afterARestartTheHeadStandsUntilItHasBeenStillForThreeIntervals() {
         assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
-        assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
-        assertThat(mayReplaceWith(block('a', 11), 136)).isTrue();
+        assertThat(mayReplaceWith(block('a', 12), 135)).isFalse();
+        assertThat(mayReplaceWith(block('a', 12), 136)).isTrue();
     }
 
     @Test
@@ -83,16 +85,16 @@ class ForkGuardTest {
     }
 
     @Test
-    void afterARestartAStuckNodeWaitsForOneThatIsSilentOrLagsOnTheHeadsBranch() {
+    void afterARestartALowerBranchWaitsForANodeThatIsSilentOrLagsOnTheHeadsBranch() {
         Witness other = guard.add();
         mayReplaceWith(block('a', 11), 0);
-        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 12), 100)).isFalse();
 
         sees(other, block('b', 15), Stance.LAGS, 100);
-        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 12), 100)).isFalse();
 
-        sees(other, block('a', 11), Stance.ELSEWHERE, 100);
-        assertThat(mayReplaceWith(block('a', 11), 100)).isTrue();
+        sees(other, block('a', 12), Stance.ELSEWHERE, 100);
+        assertThat(mayReplaceWith(block('a', 12), 100)).isTrue();
     }
 
     @Test
@@ -140,12 +142,23 @@ class ForkGuardTest {
         assertThat(mayReplaceWith(olderThanHead(12), 101)).isTrue();
     }
 
-    /** It sees just what it would if the ledger had forked to that block while it was down. */
-    @Test
-    void aStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
-        mayReplaceWith(block('a', 16), 0);
+    @ParameterizedTest
+    @ValueSource(ints = {15, 16, 17})
+    void aStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork(int height) {
+        mayReplaceWith(block('a', height), 0);
 
-        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 100)).isFalse());
+        assertThat(mayReplaceWith(block('a', height), 100)).isFalse();
+        assertThat(node.doubtsHead()).isTrue();
+        assertThat(mayReplaceWith(block('a', height + 1), 101)).as("it was a true fork").isTrue();
+    }
+
+    /** It sees just what it would if one healthy node had left the head for that block. */
+    @Test
+    void aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
+        standsOn(node, HEAD, 0);
+        mayReplaceWith(block('a', 16), 1);
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 2)).isFalse());
     }
 
     @Test
