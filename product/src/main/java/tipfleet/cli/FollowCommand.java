@@ -43,6 +43,14 @@ final class FollowCommand implements Callable<Integer> {
             description = "For a chain whose id is not known: how it changes balances, ${COMPLETION-CANDIDATES}.")
     private @Nullable ChainRules rules;
 
+    // It saves two proofs for each account of each block. It is off because a missed credit is missed for good, and is
+    // for a node that gives no proofs, or gives them too slowly: see journal/bug-ethereum-unseen-credit.md.
+    @Option(
+            names = "--trust-traces",
+            description = "On a chain whose id is known: ask for no eth_getProof. A change of balance that no trace"
+                    + " shows is then missed for good.")
+    private boolean trustTraces;
+
     @Option(
             names = "--state",
             paramLabel = "FILE",
@@ -90,7 +98,7 @@ final class FollowCommand implements Callable<Integer> {
         }
         List<URI> replicas = replica == null ? feed.localReplicas() : List.of(replica);
         FollowSettings settings = new FollowSettings(
-                nodes, feed.urls(), replicas, rules, state, startBlock, accountsPerBlock, poll, batchSize);
+                nodes, feed.urls(), replicas, rules, trustTraces, state, startBlock, accountsPerBlock, poll, batchSize);
         try (AutoCloseable _ = Lifecycle.queueLog();
                 ApiClient api = new ApiClient(feed.credentials());
                 Follower follower = new Follower(settings, api)) {

@@ -371,7 +371,7 @@ class FollowerFailoverIT {
         second.script =
                 (method, params) -> said.computeIfAbsent(List.of(method, params), _ -> anvil.answer(method, params));
         try (NodeClient recorder = new NodeClient(second.url(), 100)) {
-            Block read = new BranchReader(recorder, 31_337, ChainRules.ETHEREUM, true).read(block);
+            Block read = new BranchReader(recorder, 31_337, ChainRules.ETHEREUM, StateCheck.ANVIL).read(block);
             new EthereumNode(recorder).requireCanonical(read.header());
             return read;
         }

@@ -48,10 +48,7 @@ class LyingNodeIT {
     private static final Address PAYEE = new Address(0, 0, 0xabcd);
     private static final Address L1_FEE_VAULT = Address.parse("0x420000000000000000000000000000000000001a");
 
-    /** No proof backs up the other checks there. */
     private static final long PUBLIC_CHAIN = 560_048;
-
-    private static final long UNKNOWN_CHAIN = 100;
 
     private static final Address ONE = new Address(0, 0, 0xc1);
     private static final Address OTHER = new Address(0, 0, 0xc2);
@@ -84,7 +81,8 @@ class LyingNodeIT {
 
     private ChainRules rules = ChainRules.ETHEREUM;
 
-    private long chainId = PUBLIC_CHAIN;
+    /** So that no proof backs up the other checks. */
+    private StateCheck stateCheck = StateCheck.NONE;
 
     @Test
     void aReceiptThatLostItsLogsGivesNoBlock() throws Exception {
@@ -193,9 +191,9 @@ class LyingNodeIT {
             anvil.mine(1, random);
             assertNodeAgrees(readHead());
             // Anvil's genesis has no true root.
-            chainId = UNKNOWN_CHAIN;
+            stateCheck = StateCheck.PROOFS;
         }
-        chainId = PUBLIC_CHAIN;
+        stateCheck = StateCheck.NONE;
         // Ether is burnt when a contract leaves it to itself, but since Cancun only if the contract is new.
         anvil.create(Evm.DESTROY_SELF);
         anvil.call("anvil_setCode", PAYEE.toString(), "0x" + Evm.DESTROY_SELF);
@@ -288,7 +286,7 @@ class LyingNodeIT {
         start("--gas-limit", "100000000");
         anvil.send(Map.of("data", "0x" + Evm.LOG_A_MEBIBYTE.repeat(8), "gas", Quantity.format(80_000_000)));
         anvil.mine();
-        Block block = readUntilAnswered(new BranchReader(client, chainId, rules, false));
+        Block block = readUntilAnswered(new BranchReader(client, PUBLIC_CHAIN, rules, stateCheck));
 
         Throwable refusal = catchThrowable(() -> EncodedBlock.of(block));
 
@@ -338,7 +336,7 @@ class LyingNodeIT {
 
         // The first transaction's trace has 5 MiB.
         try (NodeClient small = new NodeClient(proxy.url(), 100, 1 << 20)) {
-            assertThat(readUntilAnswered(new BranchReader(small, chainId, rules, false))
+            assertThat(readUntilAnswered(new BranchReader(small, PUBLIC_CHAIN, rules, stateCheck))
                             .transactions())
                     .flatMap(Transaction::transfers)
                     .map(Transfer::value)
@@ -383,7 +381,7 @@ class LyingNodeIT {
         start();
         Address emptied = new Address(0, 0, 0xe0);
         Address credited = new Address(0, 0, 0xe1);
-        BranchReader reader = new BranchReader(client, chainId, rules, true);
+        BranchReader reader = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL);
         anvil.send(Map.of("to", emptied.toString(), "value", "0x5"));
         anvil.mine();
         Hash edited = Hash.parse(anvil.headHash());
@@ -404,7 +402,7 @@ class LyingNodeIT {
     @Test
     void aBlockHasNoEditThatWasMadeAfterIt() throws Exception {
         start();
-        BranchReader reader = new BranchReader(client, chainId, rules, true);
+        BranchReader reader = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL);
         anvil.call("anvil_setBalance", ONE.toString(), "0x9");
         anvil.send(Map.of("to", PAYEE.toString(), "value", "0x5"));
         anvil.mine();
@@ -441,7 +439,7 @@ class LyingNodeIT {
             return unedited;
         };
 
-        Block block = new BranchReader(client, chainId, rules, true).read(Hash.parse(anvil.headHash()));
+        Block block = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL).read(Hash.parse(anvil.headHash()));
 
         assertThat(block.hash()).hasToString(anvil.headHash());
         assertThat(block.accounts()).contains(new Account(ONE, Amount.of(9), 0));
@@ -456,7 +454,7 @@ class LyingNodeIT {
         anvil.call("evm_revert", snapshot);
         anvil.mine();
 
-        published.addAll(new BranchReader(client, chainId, rules, true)
+        published.addAll(new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL)
                 .read(Hash.parse(anvil.headHash()))
                 .accounts());
 
@@ -469,7 +467,7 @@ class LyingNodeIT {
     @Test
     void theEmptyAccountThatAnvilKeepsOfAFailedCreationIsNoChangeOutsideTheRules() throws Exception {
         start();
-        chainId = UNKNOWN_CHAIN;
+        stateCheck = StateCheck.PROOFS;
         anvil.mine();
         anvil.create(Evm.createChild(Evm.REVERT));
         anvil.create(Evm.CREATE_CHILD + Evm.REVERT);
@@ -481,12 +479,13 @@ class LyingNodeIT {
     @ParameterizedTest
     @CsvSource({
         "100, anvil_setBalance, 0x000000000000000000000000000000000000abcd, that nothing in it names",
+        "1, anvil_setBalance, 0x000000000000000000000000000000000000abcd, that nothing in it names",
         "1337, anvil_setNonce, 0x70997970c51812dc3a010c7d01b50e0d17dc79c8, that nothing in it names",
         "100, anvil_setBalance, 0x000f3df6d732807ef1319fb7b8bb8522d0beac02, other answers do not give"
     })
     void aChangeOutsideTheChainsRulesGivesNoBlock(long id, String edit, String account, String why) throws Exception {
         start();
-        chainId = id;
+        stateCheck = StateCheck.of(id, false, false);
         // The proxy keeps the parent's proofs as they were, so the edit seems to be part of the next block.
         remember(new HashMap<>());
         anvil.mine();
@@ -683,7 +682,7 @@ class LyingNodeIT {
     /** With no second try, which would hide whether the first noticed. */
     private Block read(Hash hash) throws InterruptedException {
         List<NodeException> failedChecks = new ArrayList<>();
-        return new BranchReader(client, chainId, rules, false)
+        return new BranchReader(client, PUBLIC_CHAIN, rules, stateCheck)
                 .readOnce(List.of(hash), failedChecks).stream().findFirst().orElseThrow(failedChecks::getFirst);
     }
 }

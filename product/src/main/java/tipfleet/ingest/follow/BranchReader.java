@@ -44,16 +44,13 @@ final class BranchReader {
     /** Null unless the node is anvil. */
     private final @Nullable AnvilEdits edits;
 
-    /** Null for anvil, and on a public chain, whose rules are known. Proofs of its old blocks can take a node down. */
+    /** Null for anvil, or if the operator trusts the traces. */
     private final @Nullable StateProofs proofs;
 
-    BranchReader(NodeClient client, long chainId, ChainRules rules, boolean anvil) {
-        boolean unknown = ChainRules.of(chainId).isEmpty();
+    BranchReader(NodeClient client, long chainId, ChainRules rules, StateCheck check) {
         this.tracers = new Tracers(client);
-        this.edits = anvil ? new AnvilEdits(client) : null;
-        this.proofs = !anvil && (unknown || ChainRules.isForDevelopment(chainId))
-                ? new StateProofs(client, tracers, unknown)
-                : null;
+        this.edits = check == StateCheck.ANVIL ? new AnvilEdits(client) : null;
+        this.proofs = check == StateCheck.PROOFS ? new StateProofs(client, tracers) : null;
         this.client = client;
         this.node = new EthereumNode(client);
         this.chainId = chainId;
@@ -65,6 +62,9 @@ final class BranchReader {
         Hash noBlock = new Hash(0, 0, 0, 0);
         client.requireMethod(RpcCall.of("eth_getBlockReceipts", noBlock.toString()));
         tracers.requireMethod(noBlock);
+        if (proofs != null) {
+            proofs.requireMethod(noBlock);
+        }
     }
 
     Block read(Hash hash) throws InterruptedException {

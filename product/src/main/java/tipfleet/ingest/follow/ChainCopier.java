@@ -34,13 +34,13 @@ final class ChainCopier {
     private final NodeStatus status;
 
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
-    ChainCopier(NodeClient client, long chainId, ChainRules rules, FleetSide fleet, Witness witness, NodeStatus status)
+    ChainCopier(NodeClient client, long chainId, ChainRules rules, boolean trustTraces, FleetSide fleet, Witness witness, NodeStatus status)
             throws InterruptedException {
         this.client = client;
         this.node = new EthereumNode(client);
         this.chainId = chainId;
         this.anvil = node.isAnvil();
-        this.reader = new BranchReader(client, chainId, rules, anvil);
+        this.reader = new BranchReader(client, chainId, rules, StateCheck.of(chainId, anvil, trustTraces));
         this.fleet = fleet;
         this.feed = fleet.feed();
         this.witness = witness;

@@ -27,11 +27,6 @@ public enum ChainRules {
                 .findFirst();
     }
 
-    /** Anyone may run a chain under such an id. */
-    static boolean isForDevelopment(long chainId) {
-        return chainId == 1_337 || chainId == 31_337;
-    }
-
     boolean allows(TransactionType type) {
         return type != (this == ETHEREUM ? TransactionType.DEPOSIT : TransactionType.BLOB);
     }

@@ -157,7 +157,7 @@ final class FollowLoop implements Runnable {
                     .orElseThrow(() -> new SetupException("the rules of chain " + chainId + " are unknown, and a"
                             + " balance that it changes outside any transaction cannot be found. If it changes"
                             + " balances only as Ethereum or the OP Stack does, give --rules ethereum or op-stack"));
-            copier = new ChainCopier(client, chainId, rules, fleet, witness, status);
+            copier = new ChainCopier(client, chainId, rules, settings.trustTraces(), fleet, witness, status);
         }
         return copier;
     }

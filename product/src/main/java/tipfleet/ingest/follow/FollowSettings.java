@@ -13,6 +13,7 @@ import tipfleet.runtime.os.SetupException;
  * @param nodes the JSON-RPC URLs of Ethereum nodes on one chain
  * @param replicas where to ask which chain the fleet holds; any one will do
  * @param rules null to go by the chain id
+ * @param trustTraces to do without proofs of the state, on a chain whose rules are known
  * @param stateFile the accounts at {@code startHeight}; both matter only until the fleet has them
  * @param accountsPerBlock how many of those one block should carry
  * @param batchSize the most calls in one request to the node
@@ -22,6 +23,7 @@ public record FollowSettings(
         List<URI> feeds,
         List<URI> replicas,
         @Nullable ChainRules rules,
+        boolean trustTraces,
         @Nullable Path stateFile,
         long startHeight,
         int accountsPerBlock,

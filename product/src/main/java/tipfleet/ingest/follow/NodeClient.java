@@ -135,13 +135,6 @@ final class NodeClient implements AutoCloseable {
         return results.getFirst().asOptional().filter(result -> !result.isNull());
     }
 
-    /** Whether one try gives an object. */
-    boolean answers(RpcCall call) throws InterruptedException {
-        List<JsonNode> result = unanswered(1);
-        attempt(call, result);
-        return result.getFirst().isObject();
-    }
-
     /** Throws {@link UnknownMethodException} if the node lacks the call's method. The call itself may fail. */
     void requireMethod(RpcCall call) throws InterruptedException {
         for (int tries = 1; ; tries++) {

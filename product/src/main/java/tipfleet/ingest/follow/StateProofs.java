@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tipfleet.ingest.follow.TrieComparison.Outcome;
 import tipfleet.protocol.ledger.Account;
@@ -12,6 +13,8 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.runtime.os.SetupException;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Proves from two headers' state roots that a block changed no balance or nonce but those that are to be published. A
@@ -28,31 +31,33 @@ final class StateProofs {
             .map(Address::parse)
             .toList();
 
+    private static final int PROOFS_AT_ONCE = 500;
+    private static final String WHY = "or a credit could be missed (see \"Proofs\" in docs/ethereum.md)";
+
     private final NodeClient client;
     private final EthereumNode node;
     private final Tracers tracers;
-    private final boolean required;
 
-    /** @param required false to pass a block of which the node gives no proofs */
-    StateProofs(NodeClient client, Tracers tracers, boolean required) {
+    StateProofs(NodeClient client, Tracers tracers) {
         this.client = client;
         this.node = new EthereumNode(client);
         this.tracers = tracers;
-        this.required = required;
+    }
+
+    void requireMethod(Hash anyBlock) throws InterruptedException {
+        try {
+            client.requireMethod(EthereumNode.proof(SYSTEM_CONTRACTS.getFirst(), anyBlock));
+        } catch (UnknownMethodException e) {
+            throw new SetupException(e.getMessage() + ". The follower needs it, " + WHY, e);
+        }
     }
 
     /** Throws a {@link NodeException} unless the published accounts are all that changed. */
     void check(ChangedAccounts changes, List<Account> published) throws InterruptedException {
         BlockHeader block = changes.block().summary();
-        if (!required && !client.answers(EthereumNode.proof(SYSTEM_CONTRACTS.getFirst(), block.parent()))) {
-            return;
-        }
         Set<Address> addresses = changes.touched();
         addresses.addAll(SYSTEM_CONTRACTS);
         List<byte[]> nodes = proofNodes(addresses, block);
-        if (nodes.isEmpty() && !required) {
-            return;
-        }
         Hash before = node.stateRoot(block.parent());
         Hash after = ReplyFields.hash(changes.block().header().json(), "stateRoot");
         Outcome outcome = TrieComparison.of(before, after, addresses, nodes);
@@ -78,27 +83,23 @@ final class StateProofs {
         }
     }
 
+    /** Proofs share most of their nodes, so a full block's are asked for in parts, and each node is kept once. */
     private List<byte[]> proofNodes(Set<Address> addresses, BlockHeader block) throws InterruptedException {
         List<RpcCall> calls = new ArrayList<>();
         for (Hash state : List.of(block.parent(), block.hash())) {
             addresses.forEach(address -> calls.add(EthereumNode.proof(address, state)));
         }
+        Set<JsonNode> nodes = new HashSet<>();
         try {
-            return client.batch(calls).stream()
-                    .flatMap(proof -> proof.path("accountProof").valueStream())
-                    .distinct()
-                    .map(encoded -> ReplyFields.parse(encoded, "proof", Hex::parse))
-                    .toList();
+            for (List<RpcCall> part : calls.stream().gather(Gatherers.windowFixed(PROOFS_AT_ONCE)).toList()) {
+                client.batch(part).forEach(proof -> proof.path("accountProof").forEach(nodes::add));
+            }
         } catch (NodeBusyException e) {
             throw e;
         } catch (NodeException e) {
-            if (required) {
-                throw new NodeException(
-                        "on a chain whose rules are not known, the node must give eth_getProof for " + block
-                                + " and its parent, or a credit could be missed: " + e.getMessage(),
-                        e);
-            }
-            return List.of();
+            throw new NodeException(
+                    "the node must give eth_getProof for " + block + " and its parent, " + WHY + ": " + e.getMessage(), e);
         }
+        return nodes.stream().map(encoded -> ReplyFields.parse(encoded, "proof", Hex::parse)).toList();
     }
 }

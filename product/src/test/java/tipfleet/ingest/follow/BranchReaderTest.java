@@ -7,6 +7,7 @@ import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.testing.KnownIssue;
@@ -267,14 +269,15 @@ class BranchReaderTest {
         Hash hash = seal();
         receipt.put("status", "0x1");
 
-        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM, false)
+        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.NONE)
                         .read(hash)
                         .transactions())
                 .hasSize(1);
     }
 
-    @Test
-    void aChainWhoseRulesAreOnlyTheOperatorsWordGivesNoBlockWithoutProofs() {
+    @ParameterizedTest
+    @CsvSource({"560048, false", "1337, false", "100, false", "100, true"})
+    void aChangeThatNoTraceShowsIsNotPassedOverForLackOfProofs(long chainId, boolean trustTraces) throws Exception {
         balances.put(7, ETHER);
         Hash hash = seal();
         server.script = (method, params) -> {
@@ -283,18 +286,24 @@ class BranchReaderTest {
             }
             return answer(method, params);
         };
+        StateCheck check = StateCheck.of(chainId, false, trustTraces);
+        List<NodeException> failedChecks = new ArrayList<>();
 
-        assertThatThrownBy(() -> new BranchReader(client, 100, ChainRules.ETHEREUM, false).read(hash))
+        assertThat(new BranchReader(client, chainId, ChainRules.ETHEREUM, check).readOnce(List.of(hash), failedChecks)).isEmpty();
+        assertThat(failedChecks.getFirst())
                 .hasMessageContainingAll("must give eth_getProof", "proof window");
     }
 
     @Test
-    void onAListedChainAChangeThatNoTraceShowsIsPublishedOrStopsTheFollower() throws Exception {
-        balances.put(7, ETHER);
+    void aNodeWithoutProofsIsRefusedAtTheStartUnlessTheOperatorTrustsItsTraces() throws Exception {
+        server.script = (method, params) -> {
+            throw new ScriptedServer.RpcError(method.equals("eth_getProof") ? -32601 : -32000, "no");
+        };
 
-        List<Account> published = read(seal()).accounts();
-
-        KnownIssue.shows(() -> assertThat(published).contains(new Account(address(7), Amount.of(ETHER), 0)));
+        assertThatThrownBy(new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.of(1, false, false))::requireMethods)
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("does not offer eth_getProof");
+        new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.of(1, false, true)).requireMethods();
     }
 
     @Test
@@ -352,12 +361,12 @@ class BranchReaderTest {
     void theDaoForkIsNotPassedWithWrongBalances() {
         block.put("number", "0x1d4c00");
 
-        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM, false).read(seal()))
+        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.NONE).read(seal()))
                 .hasMessageContaining("state dump");
     }
 
     private Block read(Hash hash) throws InterruptedException {
-        List<Block> read = new BranchReader(client, 560_048, ChainRules.ETHEREUM, false).read(List.of(hash));
+        List<Block> read = new BranchReader(client, 560_048, ChainRules.ETHEREUM, StateCheck.NONE).read(List.of(hash));
         return Stride.confirmed(read, new EthereumNode(client)).blocks().getFirst();
     }
 

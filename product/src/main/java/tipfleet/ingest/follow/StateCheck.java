@@ -1,0 +1,19 @@
+package tipfleet.ingest.follow;
+
+/** How the follower learns that a block changed no account but those that it names. */
+enum StateCheck {
+    /** By {@link StateProofs}. */
+    PROOFS,
+    /** By {@link AnvilEdits}. Anvil's states need not have their headers' roots, so two of them cannot be compared. */
+    ANVIL,
+    /** It takes the traces and the chain's rules for whole. */
+    NONE;
+
+    /** An operator's trust counts only where the rules are known, since other chains do credit accounts unseen. */
+    static StateCheck of(long chainId, boolean anvil, boolean trustTraces) {
+        if (anvil) {
+            return ANVIL;
+        }
+        return trustTraces && ChainRules.of(chainId).isPresent() ? NONE : PROOFS;
+    }
+}
