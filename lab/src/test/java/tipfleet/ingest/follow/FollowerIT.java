@@ -26,6 +26,7 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
@@ -221,6 +222,23 @@ class FollowerIT {
             assertThatThrownBy(() -> replica.call("eth_getBalance", Anvil.SENDER, Quantity.format(stateFrom - 1)))
                     .hasMessageContaining("-32002");
         }
+    }
+
+    @Test
+    void anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert() throws Exception {
+        String edited = new Address(0, 0, 0xed17).toString();
+        anvil.addresses.add(edited);
+        anvil.mine();
+        JsonNode snapshot = anvil.call("evm_snapshot");
+        anvil.call("anvil_setBalance", edited, "0x9");
+        follow("--start-block", "1");
+        awaitTip();
+
+        anvil.call("evm_revert", snapshot);
+        anvil.mine();
+
+        awaitTip();
+        answers().assertSameState("latest");
     }
 
     @Test

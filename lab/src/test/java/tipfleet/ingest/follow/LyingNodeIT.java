@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.follow.StartState.FirstPart;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -446,22 +447,19 @@ class LyingNodeIT {
     }
 
     @Test
-    void anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert() throws Exception {
+    void theFirstBlockHasNoAccountsIfASnapshotOfItIsTakenEvenDuringTheRead() throws Exception {
         start();
-        JsonNode snapshot = anvil.call("evm_snapshot");
-        anvil.call("anvil_setBalance", ONE.toString(), "0x9");
-        List<Account> published = new ArrayList<>(AnvilState.at(new EthereumNode(client).header(0), client));
-        anvil.call("evm_revert", snapshot);
         anvil.mine();
+        EthereumNode node = new EthereumNode(client);
+        proxy.script = (method, params) -> {
+            if (method.equals("anvil_dumpState")) {
+                anvil.call("evm_snapshot");
+            }
+            return anvil.answer(method, params);
+        };
 
-        published.addAll(new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL)
-                .read(Hash.parse(anvil.headHash()))
-                .accounts());
-
-        Account served = published.stream()
-                .filter(account -> account.address().equals(ONE))
-                .reduce(Account.unknown(ONE), (_, later) -> later);
-        KnownIssue.shows(() -> assertThat(served).isEqualTo(Account.unknown(ONE)));
+        assertThat(AnvilState.firstPart(node.header(1), client)).isEqualTo(new FirstPart(List.of(), 2));
+        assertThat(AnvilState.firstPart(node.header(0), client).accounts()).hasSize(10);
     }
 
     @Test

@@ -5,11 +5,13 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.storage.ethereum.Keccak;
@@ -24,6 +26,10 @@ import tools.jackson.databind.JsonNode;
 final class AnvilEdits {
     /** Enough of the end of a key to name it, and little enough that any leaf has it whole. */
     private static final int KEY_END_BYTES = 16;
+
+    interface Read<T> {
+        T run() throws InterruptedException;
+    }
 
     private final NodeClient client;
     private final EthereumNode node;
@@ -42,26 +48,47 @@ final class AnvilEdits {
                 .equals(node.stateRoot(block));
     }
 
+    /** Whether {@code evm_revert} can still change that block's state. */
+    boolean isRevertible(BlockHeader block) throws InterruptedException {
+        return !snapshotsUpTo(block.height(), block).isEmpty();
+    }
+
     /**
-     * The snapshots that could take a block of that height away. A revert makes the parent's state live again, and the
-     * same block may then be mined once more, so only a snapshot that has been used up shows it.
+     * Empty if a snapshot took that block away during the read. A revert makes the parent's
+     * state live again, and the same block may then be mined once more, so only a snapshot that has been used up shows it.
      */
-    Set<String> snapshotsBelow(long height) throws InterruptedException {
+    <T> Optional<T> unlessReverted(BlockHeader block, Read<T> read) throws InterruptedException {
+        Set<String> snapshots = snapshotsUpTo(block.height() - 1, block);
+        T result = read.run();
+        return snapshotsUpTo(block.height() - 1, block).containsAll(snapshots) ? Optional.of(result) : Optional.empty();
+    }
+
+    Block completed(Block block) throws InterruptedException {
+        return isEdited(block.parent()) ? withAllAccounts(block) : block;
+    }
+
+    /** The block with every account, whether or not its parent was edited. */
+    Block whole(Block block) throws InterruptedException {
+        return unlessReverted(block.header(), () -> withAllAccounts(block)).orElseThrow(() -> reverted(block.header()));
+    }
+
+    static NodeException reverted(BlockHeader block) {
+        return new NodeException("anvil reverted to a snapshot while block " + block.height() + " was being read");
+    }
+
+    private Set<String> snapshotsUpTo(long height, BlockHeader beingRead) throws InterruptedException {
         JsonNode metadata = client.call("anvil_metadata");
-        if (metadata.path("latestBlockNumber").longValue(-1) < height) {
-            throw new NodeException("anvil has gone back below block " + height + " while it was being read");
+        if (metadata.path("latestBlockNumber").longValue(-1) < beingRead.height()) {
+            throw new NodeException("anvil has gone back below block " + beingRead.height() + " while it was being read");
         }
         return metadata.path("snapshots")
                 .propertyStream()
-                .filter(snapshot -> snapshot.getValue().path(0).longValue(0) < height)
+                .filter(snapshot -> snapshot.getValue().path(0).longValue(0) <= height)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 
-    Block completed(Block block) throws InterruptedException {
-        if (!isEdited(block.parent())) {
-            return block;
-        }
+    private Block withAllAccounts(Block block) throws InterruptedException {
         // The block's own state may have been edited since, and that edit may yet be reverted.
         Map<Address, Account> accounts = AnvilState.listed(block.parent(), client);
         absent(accounts, block.parent()).forEach(accounts::remove);

@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.zip.GZIPInputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.StartState.FirstPart;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -20,19 +23,33 @@ import tipfleet.runtime.os.SetupException;
  * that it has ever had, and can be asked about each at the first block.
  */
 final class AnvilState {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Duration LONGER_THAN_MINING = Duration.ofMillis(500);
 
     private AnvilState() {}
 
-    static List<Account> at(BlockHeader block, NodeClient client) throws InterruptedException {
+    /**
+     * No fork can replace the first block, and no later block can undo an edit in it, since after the revert anvil no
+     * longer lists the account. So if a snapshot can still change it, the first block has no accounts and the second has all.
+     */
+    static FirstPart firstPart(BlockHeader block, NodeClient client) throws InterruptedException {
         if (client.call("anvil_nodeInfo").path("forkConfig").hasNonNull("forkUrl")) {
             throw new SetupException("this anvil is a fork of another node and knows only the accounts that it has"
                     + " used, so the others would read as zero. Follow that node itself");
         }
-        // Without those made later, the first block is the same whenever it is read.
-        return listed(block.hash(), client).values().stream()
-                .filter(account -> !account.equals(Account.unknown(account.address())))
-                .toList();
+        AnvilEdits edits = new AnvilEdits(client);
+        // A snapshot may be used up during the read, or be taken during it.
+        if (!edits.isRevertible(block)) {
+            // Without those made later, the first block is the same whenever it is read.
+            List<Account> accounts = listed(block.hash(), client).values().stream()
+                    .filter(account -> !account.equals(Account.unknown(account.address())))
+                    .toList();
+            if (!edits.isRevertible(block)) {
+                return new FirstPart(accounts, 0);
+            }
+        }
+        LOG.warn("Anvil has a snapshot that can still change {}, so balances are known only from the next block", block);
+        return new FirstPart(List.of(), block.height() + 1);
     }
 
     /** Every account that anvil has now, as that block left it. */

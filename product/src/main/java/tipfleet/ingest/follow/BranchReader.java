@@ -15,6 +15,7 @@ import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.ingest.follow.Tracers.Traced;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
@@ -104,14 +105,12 @@ final class BranchReader {
         if (edits == null || checked.isEmpty()) {
             return withAccounts(checked, failedChecks);
         }
-        long height = checked.getLast().summary().height();
-        Set<String> snapshots = edits.snapshotsBelow(height);
-        List<Block> blocks = withAccounts(checked, failedChecks);
-        if (edits.snapshotsBelow(height).containsAll(snapshots)) {
-            return blocks;
+        BlockHeader last = checked.getLast().summary();
+        Optional<List<Block>> blocks = edits.unlessReverted(last, () -> withAccounts(checked, failedChecks));
+        if (blocks.isEmpty()) {
+            failedChecks.add(AnvilEdits.reverted(last));
         }
-        failedChecks.add(new NodeException("anvil reverted to a snapshot while block " + height + " was being read"));
-        return List.of();
+        return blocks.orElse(List.of());
     }
 
     private List<Block> withAccounts(List<CheckedBlock> checked, List<NodeException> failedChecks)

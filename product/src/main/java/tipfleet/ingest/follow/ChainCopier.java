@@ -166,7 +166,7 @@ final class ChainCopier {
     private Block readConfirmed(BlockHeader header, long stateFrom) throws InterruptedException {
         Block block = reader.read(header.hash());
         if (header.height() <= stateFrom) {
-            block = fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
+            block = anvil ? new AnvilEdits(client).whole(block) : fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
         }
         node.requireCanonical(header);
         return block;

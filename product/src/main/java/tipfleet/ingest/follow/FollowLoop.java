@@ -114,16 +114,16 @@ final class FollowLoop implements Runnable {
             }
             return Round.IDLE;
         }
-        if (head.height() < ledger.stateFrom()) {
-            fleet.startState().requireFile(ledger.stateFrom());
-        } else if (ledger.finalHeight() >= ledger.stateFrom()) {
-            fleet.startState().release();
-        }
         if (now.chainId() != fleet.chain().chainId()) {
             throw new SetupException(client + " is on chain " + now.chainId() + ", but the fleet holds chain "
                     + fleet.chain().chainId() + NEEDS_EMPTY_FLEET);
         }
         ChainCopier blocks = copier(now.chainId());
+        if (head.height() < ledger.stateFrom() && !blocks.isAnvil()) {
+            fleet.startState().requireFile(ledger.stateFrom());
+        } else if (ledger.finalHeight() >= ledger.stateFrom()) {
+            fleet.startState().release();
+        }
         status.heights(now.head().height(), head.height());
         lost.restoreFromNode(ledger, hash -> blocks.asPosted(node.header(hash), ledger));
         FleetTree tree = new FleetTree(head, ledger.blocks());

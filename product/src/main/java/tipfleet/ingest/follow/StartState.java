@@ -61,7 +61,7 @@ final class StartState {
 
     synchronized FirstPart firstPart(BlockHeader first, NodeClient client) throws InterruptedException {
         if (new EthereumNode(client).isAnvil()) {
-            return new FirstPart(AnvilState.at(first, client), 0);
+            return AnvilState.firstPart(first, client);
         }
         if (file == null) {
             throw new SetupException("the fleet is empty and " + client + " cannot list its accounts, so those that no"
