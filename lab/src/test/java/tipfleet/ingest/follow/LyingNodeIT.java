@@ -38,7 +38,6 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
-import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
@@ -279,6 +278,7 @@ class LyingNodeIT {
 
         Throwable stop = catchThrowable(this::readHead);
 
+        assertThat(stop).hasMessageContainingAll(anvil.transactions.getLast(), "nor by a JavaScript tracer");
         KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
@@ -287,11 +287,12 @@ class LyingNodeIT {
         start("--gas-limit", "100000000");
         anvil.send(Map.of("data", "0x" + Evm.LOG_A_MEBIBYTE.repeat(8), "gas", Quantity.format(80_000_000)));
         anvil.mine();
-        Block block = readUntilAnswered(new BranchReader(client, PUBLIC_CHAIN, rules, stateCheck));
 
-        Throwable refusal = catchThrowable(() -> EncodedBlock.of(block));
+        Throwable stop = await().atMost(Child.PATIENCE)
+                .until(() -> catchThrowable(this::readHead), thrown -> !(thrown instanceof NodeBusyException));
 
-        KnownIssue.shows(() -> assertThat(refusal).isNull());
+        assertThat(stop).hasMessageContainingAll("cannot store block 1:", "logs", "16777216 bytes");
+        KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
     @Test

@@ -185,9 +185,13 @@ final class BranchReader {
     private CheckedBlock check(Hash hash, JsonNode block, JsonNode receipts) throws InterruptedException {
         EthereumNode.requireBlock(hash, block);
         if (chainId == MAINNET && ReplyFields.number(block, "number") < BYZANTIUM_HEIGHT) {
-            receipts.valueStream()
-                    .filter(receipt -> receipt.hasNonNull("root"))
-                    .forEach(receipt -> receipt.asObject().remove("status"));
+            for (JsonNode receipt : receipts) {
+                if (!receipt.hasNonNull("root")) {
+                    throw new NodeException("the receipts of block " + hash + " cannot be checked: it is from before"
+                            + " the Byzantium fork, and the node leaves out their root. Use geth, or start from a later block");
+                }
+                receipt.asObject().remove("status");
+            }
         }
         List<JsonNode> uncles = new ArrayList<>();
         for (int i = 0; i < block.path("uncles").size(); i++) {

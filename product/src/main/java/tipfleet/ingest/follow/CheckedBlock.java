@@ -14,6 +14,8 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.storage.blockfile.BlockRules;
+import tipfleet.storage.blockfile.InvalidBlockException;
 import tipfleet.storage.ethereum.BlockExtras;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
@@ -139,14 +141,24 @@ final class CheckedBlock {
         if (hasWithdrawals()) {
             json.putArray("withdrawals").addAll(withdrawals());
         }
-        return new Block(
+        return storable(new Block(
                 summary.height(),
                 summary.hash(),
                 summary.parent(),
                 summary.time(),
                 published,
                 accounts,
-                BlockExtras.of(chainId, json).toBytes());
+                BlockExtras.of(chainId, json).toBytes()));
+    }
+
+    /** A feed would refuse it too, but could not say which block of a branch it was. */
+    private static Block storable(Block block) {
+        try {
+            BlockRules.check(block);
+            return block;
+        } catch (InvalidBlockException e) {
+            throw new NodeException("the fleet cannot store block " + block.header() + ", since a transaction's logs, input or transfers are over its limits: " + e.getMessage(), e);
+        }
     }
 
     /** Anvil takes its root over blob transactions as they were sent, with their blobs. */

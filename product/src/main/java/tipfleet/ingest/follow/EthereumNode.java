@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -132,7 +133,7 @@ final class EthereumNode implements FleetTree.Headers {
                     new Account(
                             question.address(),
                             Amount.of(ReplyFields.quantityOf(results.next(), "balance")),
-                            ReplyFields.parse(results.next(), "nonce", Quantity::parseLong)));
+                            nonce(results.next(), question)));
         }
         return accounts;
     }
@@ -170,6 +171,15 @@ final class EthereumNode implements FleetTree.Headers {
             LOG.warn("Cannot read the {} block, so that mark stays where it is: {}", tag, e.getMessage());
             return null;
         }
+    }
+
+    private static long nonce(JsonNode reply, AccountAt question) {
+        BigInteger nonce = ReplyFields.quantityOf(reply, "nonce");
+        if (nonce.bitLength() >= Long.SIZE) {
+            throw new NodeException("the fleet stores only nonces below 2^63, and " + question.address() + " has "
+                    + nonce + " at block " + question.block());
+        }
+        return nonce.longValue();
     }
 
     private @Nullable Long askMark(String tag) throws InterruptedException {

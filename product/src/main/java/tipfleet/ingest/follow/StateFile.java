@@ -113,13 +113,21 @@ final class StateFile {
                     new Account(
                             Address.parse(prefixed(address)),
                             Amount.of(number(json, "balance")),
-                            number(json, "nonce").longValueExact()),
+                            nonce(json)),
                     json.has("root") ? Hash.of(bytes(json, "root")) : storageRoot(json.path("storage")),
                     json.has("codeHash") ? Hash.of(bytes(json, "codeHash")) : codeHash(bytes(json, "code")));
-        } catch (IllegalArgumentException | ArithmeticException e) {
+        } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("account " + count + ": " + e.getMessage(), e);
         }
         accounts.accept(entry);
+    }
+
+    private static long nonce(JsonNode account) {
+        BigInteger nonce = number(account, "nonce");
+        if (nonce.bitLength() >= Long.SIZE) {
+            throw new IllegalArgumentException("the fleet stores only nonces below 2^63");
+        }
+        return nonce.longValue();
     }
 
     private static Hash codeHash(byte[] code) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,7 +143,7 @@ final class Tracers {
     private Traced alone(CheckedBlock block) throws InterruptedException {
         Hash hash = block.summary().hash();
         List<JsonNode> diffs = results(block, ask(ofBlock(hash, STATE_DIFFS)));
-        List<JsonNode> topCalls = either(hash, () -> completed(block, ask(ofBlock(hash, CALLS))), () -> {
+        List<JsonNode> topCalls = either(hash, () -> completed(block, ask(ofBlock(hash, CALLS))), "for each transaction", () -> {
             List<JsonNode> each = new ArrayList<>();
             for (CheckedTransaction transaction : block.transactions()) {
                 each.add(topCall(transaction.hash()));
@@ -163,24 +164,26 @@ final class Tracers {
     }
 
     private JsonNode topCall(Hash transaction) throws InterruptedException {
-        return either(transaction, () -> ofTransaction(transaction, CALLS), () -> ofTransaction(transaction, PAYMENTS));
+        return either(transaction, () -> ofTransaction(transaction, CALLS), "by a JavaScript tracer", () -> ofTransaction(transaction, PAYMENTS));
     }
 
     /** Tries both ways, beginning with the usual one unless that has failed before. */
-    private <T> T either(Hash subject, Way<T> usual, Way<T> other) throws InterruptedException {
-        boolean usualFirst = !isTroublesome(subject);
-        try {
-            return (usualFirst ? usual : other).ask();
-        } catch (NodeBusyException e) {
-            throw e;
-        } catch (NodeException e) {
-            if (usualFirst) {
-                remember(subject, e);
-            } else {
-                LOG.warn("Cannot trace {} in smaller pieces either: {}", subject, e.getMessage());
+    private <T> T either(Hash subject, Way<T> usual, String otherName, Way<T> other) throws InterruptedException {
+        Map<Way<T>, String> failures = new HashMap<>();
+        for (Way<T> way : isTroublesome(subject) ? List.of(other, usual) : List.of(usual, other)) {
+            try {
+                return way.ask();
+            } catch (NodeBusyException e) {
+                throw e;
+            } catch (NodeException e) {
+                if (!isTroublesome(subject)) {
+                    remember(subject, e);
+                }
+                failures.put(way, String.valueOf(e.getMessage()));
             }
-            return (usualFirst ? other : usual).ask();
         }
+        throw new NodeException("the node gives the payments of %s neither by the call tracer (%s), nor %s (%s)"
+                .formatted(subject, failures.get(usual), otherName, failures.get(other)));
     }
 
     private JsonNode ofTransaction(Hash hash, Map<String, Object> tracer) throws InterruptedException {

@@ -11,7 +11,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
 /** What a block must satisfy beyond the syntax of the form that it was published in. */
-final class BlockRules {
+public final class BlockRules {
     /** A query holds a transaction in memory whole, so one huge transaction could otherwise stop every replica. */
     static final int LARGEST_MEMBER_BYTES = 16 << 20;
 
@@ -21,7 +21,7 @@ final class BlockRules {
     private BlockRules() {}
 
     /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
-    static void check(Block block) {
+    public static void check(Block block) {
         if (block.height() < 0 || block.height() == Long.MAX_VALUE) {
             throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
         }

@@ -275,6 +275,12 @@ class BranchReaderTest {
                 .hasSize(1);
     }
 
+    @Test
+    void anOldReceiptOfMainnetWithoutItsRootGivesNoBlock() {
+        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.NONE).read(seal()))
+                .hasMessageContaining("the node leaves out their root");
+    }
+
     @ParameterizedTest
     @CsvSource({"560048, false", "1337, false", "100, false", "100, true"})
     void aChangeThatNoTraceShowsIsNotPassedOverForLackOfProofs(long chainId, boolean trustTraces) throws Exception {
@@ -316,6 +322,7 @@ class BranchReaderTest {
 
         Throwable stop = catchThrowable(() -> read(hash));
 
+        assertThat(stop).hasMessageContainingAll("only nonces below 2^63", address(3).toString());
         KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
@@ -360,6 +367,7 @@ class BranchReaderTest {
     @Test
     void theDaoForkIsNotPassedWithWrongBalances() {
         block.put("number", "0x1d4c00");
+        receipt.put("root", expand("#9")).remove("status");
 
         assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.NONE).read(seal()))
                 .hasMessageContaining("state dump");
