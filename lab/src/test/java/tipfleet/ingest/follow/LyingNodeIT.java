@@ -572,6 +572,23 @@ class LyingNodeIT {
         assertThat(readHead().accounts()).contains(new Account(PAYEE, Amount.of(0x10), 0));
     }
 
+    @Test
+    void onTheOpStackTwoClientsGiveOneBlock() throws Exception {
+        start("--optimism");
+        rules = ChainRules.OP_STACK;
+        String depositor = "0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001";
+        anvil.call("anvil_impersonateAccount", depositor);
+        anvil.send(Map.of(
+                "type", "0x7e", "from", depositor, "to", PAYEE.toString(), "data", "0x440a5e20" + "00".repeat(160),
+                "mint", "0x0", "isSystemTx", false, "sourceHash", new Hash(1, 2, 3, 4).toString()));
+        anvil.mine();
+        Block truth = readHead();
+
+        change("eth_getBlockReceipts", receipts -> receipts.get(0).asObject().put("l1GasPrice", "0x1"));
+
+        assertThat(readHead()).isEqualTo(truth);
+    }
+
     private void start(String... options) throws IOException {
         anvil = new Anvil(folder, options);
         proxy = new ScriptedServer(anvil::answer);

@@ -52,10 +52,13 @@ final class CheckedBlock {
                 .map(json -> ReplyFields.hash(json, "hash"))
                 .toList();
         requireOneEach(hashes, receipts, "receipts", "transactionHash");
+        Optional<L1Attributes> prices = L1Attributes.of(block.path("transactions").path(0));
         for (int i = 0; i < hashes.size(); i++) {
+            JsonNode transaction = block.path("transactions").path(i);
+            JsonNode receipt = receipts.path(i);
             transactions.add(new CheckedTransaction(
-                    block.path("transactions").path(i),
-                    receipts.path(i),
+                    transaction,
+                    prices.map(known -> known.corrected(transaction, receipt)).orElse(receipt),
                     i == 0 ? null : transactions.getLast(),
                     header,
                     rules));

@@ -21,7 +21,7 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
     private static final long GAS_PER_BLOB = 1 << 17;
 
     private static final List<String> BLOB_FIELDS = List.of("blobGasPrice");
-    private static final List<String> OP_STACK_FIELDS = List.of(
+    static final List<String> OP_STACK_FIELDS = List.of(
             "l1Fee",
             "l1GasPrice",
             "l1GasUsed",
