@@ -10,7 +10,15 @@ answer outranked the trace. An edited block is now read from the trace first.
 
 **Cost.** Two more calls for each block on anvil.
 
-**What remains.** The fleet's first block has the state as the follower finds it, so an edit that is in force then stays if it is later reverted. Anvil's genesis has no true root to tell by,
+## In the first block
+
+The fleet's first block had the state as the follower found it, so an edit that was in force then outlived its revert. Anvil's genesis has no true root to tell by,
 and a later block cannot undo the edit, since anvil then no longer lists the account.
 
-**Tests.** `LyingNodeIT.aBlockHasNoEditThatWasMadeAfterIt`. `anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert` is expected to fail.
+**Fix.** Only a snapshot that is older than the edit can undo it, and `anvil_metadata` lists them. If there is one of the first block or an earlier one, before or after the
+read, that block is published with no accounts, and marked so that the state is whole from the next. That one carries every account, and a fork can replace it.
+
+**Cost.** With such a snapshot, even one that no edit follows, a balance at the first block is `state_incomplete`.
+
+**Tests.** `LyingNodeIT.aBlockHasNoEditThatWasMadeAfterIt` and `theFirstBlockHasNoAccountsIfASnapshotOfItIsTakenEvenDuringTheRead`;
+`FollowerIT.anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert`.

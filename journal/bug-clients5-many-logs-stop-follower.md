@@ -2,7 +2,7 @@
 
 Found by a model that tested the clients, on anvil with a raised gas limit. A transaction of 70 million gas made 172,000 empty logs, and the tip stood for good.
 
-**Cause.** Its logs take over 16 MiB as JSON, which is the most that a block file may hold for one transaction. The feed refuses the block, and the follower logs that and tries again.
+**Cause.** Its logs take over 16 MiB as JSON, which is the most that a block file may hold for one transaction. The follower checks that limit itself, logs the block, the transaction's place and the limit, and is not ready.
 
 **Not fixed.** A query holds a transaction in memory whole, and the limit is what keeps one transaction from ending every replica. Any higher limit only moves the stop to more gas, and
 leaving logs out would be a wrong answer. A fix needs transactions that are stored and served in pieces, which is a new format. No answer is wrong meanwhile, and a chain that keeps one
@@ -10,4 +10,6 @@ transaction under 60 million gas, as mainnet does, cannot reach the limit. The m
 
 **Test.** `LyingNodeIT.aTransactionWithMoreLogsThanTheFleetStoresIsPassed`, which is expected to fail.
 
-A nonce of 2^63 or more, which `anvil_setNonce` can make, is over the format's limit too, and stops the follower likewise. That is `BranchReaderTest.aNonceOfSixtyFourBitsIsPassed`.
+A nonce of 2^63 or more, which `anvil_setNonce` can make, is over the format's limit too, and stops the follower with a message that names the account. It stays because no
+transaction can get there: an account would have to send 2^63 of them, or be given the nonce in a genesis file. Taking it would change every reader and writer of a nonce, and replicas
+of the last release would refuse the block. That is `BranchReaderTest.aNonceOfSixtyFourBitsIsPassed`.

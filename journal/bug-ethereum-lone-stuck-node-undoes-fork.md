@@ -13,8 +13,13 @@ cannot be stuck, so it is exempt. Asking whether the node knows the fleet's head
 
 **Cost.** A true fork to an older block, as on the OP Stack, where a height fixes its time, is followed at that branch's next block.
 
-**What remains.** A stuck node whose dead block is newer than the ledger's head. Its replies are, byte for byte, those of a healthy node after a
-true fork, which must be followed, so no rule can be right for both. The ledger's next block ends it.
+**A dead block that is newer.** That first rule still believed a stuck node whose dead block was newer than the ledger's head, and I wrote that no rule could do better, since
+its replies are those of a healthy node after a true fork. They are, but one can wait until they differ. A follower that has not seen the node move already waits three intervals, in which a
+live branch grows. So there the later time no longer counts, and the head is in doubt until the branch grows. That delays only a true fork after which the ledger pauses.
+
+**What remains.** One URL that had the head, and then leads to a stuck node with a newer dead block. That is, reply for reply, every ordinary fork of one block. Waiting for growth there would serve
+each abandoned block for a whole interval more, which is the same wrong answer and far more often, or would raise `Ledger-Lost` at each fork. A node whose block is newer has most
+likely seen the head too, so asking for it by hash tells nothing. Nodes under URLs of their own are not affected.
 
 **Tests.** `ForkGuardTest`, and `FollowerFailoverIT.aFollowerThatStartsWithOnlyAStuckNodeKeepsTheHeadAndSaysThatItIsInDoubt`. What remains is
-`ForkGuardTest.aStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork`, which is expected to fail.
+`ForkGuardTest.aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork`, which is expected to fail.

@@ -22,21 +22,16 @@ I first wrote that such a credit shows only in the state root, "which takes the 
 the block and at its parent, give the hash of every subtree beside their paths. If one of those differs, something else has changed (`TrieComparison`). The
 address cannot be found from its hash, so the follower stops and says so. The proofs also confirm each balance and nonce that changed.
 
-| Chain | Proofs |
-| --- | --- |
-| Its rules are only the word of `--rules` | Required |
-| The development ids, on a node other than anvil | Checked whenever the node gives them |
-| A public chain whose rules are known | Not asked for. Reth gives none of a parent by default, and op-reth is said to run out of memory at old ones |
+At first I required proofs only where the rules were the word of `--rules`. On the development ids they were checked if the node gave them, and on public chains not
+asked for, since reth gives none of a parent by default. That left a change that both tracers lose on both sides, and a new rule that comes with no new header field. A check that is
+skipped whenever it fails also hides the fault that it is for. So proofs are now required of every node but anvil, and `--trust-traces` is for an operator who has none.
 
 System contracts change their storage outside any transaction, so they are asked about too; their addresses are from the source of geth and op-geth. My first
 version stopped at honest blocks, since anvil keeps an empty account where a creation has failed. Adding each transaction's target was not enough, as a tester showed with
 inner creations. Before it stops, the follower now adds every account that the prestate tracer says was read.
 
-**Cost.** Two proofs for each account, one block at a time. With `--rules`, a node without them, or a chain with a system contract of its own, now stops
-the follower. Only anvil's proofs have been tried.
-
-**What remains.** Where no proofs are checked, a change that both tracers lose on both sides, or a new rule that comes with no new header field. That is
-`BranchReaderTest.onAListedChainAChangeThatNoTraceShowsIsPublishedOrStopsTheFollower`, which is expected to fail.
+**Cost.** Two proofs for each account, one block at a time. A node without them, or a chain with a system contract of its own, now stops
+the follower. No public chain has been followed, so the time that a full block's proofs take is not known.
 
 **Tests.** `LyingNodeIT.whatAnvilsCommandsEditIsPublishedWithTheNextBlock`, `aChangeOutsideTheChainsRulesGivesNoBlock` and
-`everyBlockOfAnHonestNodeIsExplained`; `BranchReaderTest.aChainWhoseRulesAreOnlyTheOperatorsWordGivesNoBlockWithoutProofs`.
+`everyBlockOfAnHonestNodeIsExplained`; `BranchReaderTest.aChangeThatNoTraceShowsIsNotPassedOverForLackOfProofs` and `aNodeWithoutProofsIsRefusedAtTheStartUnlessTheOperatorTrustsItsTraces`.

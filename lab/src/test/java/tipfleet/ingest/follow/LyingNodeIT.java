@@ -36,6 +36,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.storage.ethereum.Quantity;
@@ -576,11 +577,12 @@ class LyingNodeIT {
     void onTheOpStackTwoClientsGiveOneBlock() throws Exception {
         start("--optimism");
         rules = ChainRules.OP_STACK;
-        String depositor = "0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001";
-        anvil.call("anvil_impersonateAccount", depositor);
-        anvil.send(Map.of(
-                "type", "0x7e", "from", depositor, "to", PAYEE.toString(), "data", "0x440a5e20" + "00".repeat(160),
-                "mint", "0x0", "isSystemTx", false, "sourceHash", new Hash(1, 2, 3, 4).toString()));
+        JsonNode prices = json("""
+            {'sourceHash':'%s','from':'0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001','to':'%s','mint':'0x0','value':'0x0',
+             'gas':'0x30000','isSystemTx':false,'input':'0x440a5e20%s'}
+            """.formatted(new Hash(1, 2, 3, 4), PAYEE, "00".repeat(160)));
+        TransactionType deposit = TransactionType.DEPOSIT;
+        anvil.call("eth_sendRawTransaction", Hex.format(deposit.envelope(deposit.encoding().read(prices, "").rlp())));
         anvil.mine();
         Block truth = readHead();
 
