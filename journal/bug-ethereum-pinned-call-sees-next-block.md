@@ -6,7 +6,7 @@ Found by a model that tested the Ethereum follower. In 5 of 1,930 batches, a bal
 
 **Fix.** For anvil, `AnvilCalls` takes a proof after the call. The result counts if the proof has the header's state root and the head has still not moved. If the
 head has moved, the call is made again, and anvil then answers from a copy. If the root stays wrong, a command such as `anvil_setBalance` has edited
-the state, and the response names no block.
+the state, and the response names no block. The genesis header has no true root, and I first took that block as unedited. A model that tested the clients then got two results under its name, so it now counts as edited.
 
 Comparing the head before and after, as was suggested, leaves a gap: the miner frees the state before it moves the head.
 

@@ -39,7 +39,7 @@ final class AnvilCalls {
         this.block = block;
     }
 
-    /** The outcome names no block if the block's state has been edited since it was mined. */
+    /** The outcome names no block if the block's state has been edited, or may have been: anvil's genesis has no true root. */
     CallOutcome checked(CallOutcome first, PinnedCall again) throws InterruptedException {
         CallOutcome outcome = first;
         boolean belowHead = false;
@@ -48,8 +48,7 @@ final class AnvilCalls {
             // Below the head, anvil answers from a copy that no longer changes.
             boolean overtaken = !belowHead && headHeight() > block.height();
             if (!overtaken && (asMined || belowHead || pauseMillis > LAST_PAUSE_MILLIS)) {
-                // The genesis header has no true root to compare with.
-                return new CallOutcome(outcome.member(), outcome.value(), asMined || block.height() == 0);
+                return new CallOutcome(outcome.member(), outcome.value(), asMined);
             }
             belowHead = overtaken;
             Thread.sleep(overtaken ? 0 : pauseMillis);
