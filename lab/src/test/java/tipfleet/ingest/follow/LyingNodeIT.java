@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -400,6 +401,34 @@ class LyingNodeIT {
         assertThat(next.accounts()).contains(Account.unknown(emptied), new Account(credited, Amount.of(9), 7));
         assertThat(reader.read(next.hash())).as("read again later").isEqualTo(next);
         assertThat(reader.read(Hash.parse(anvil.headHash()))).isEqualTo(readHead());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0x00000000000000000000000000000000000000c1", "0x000f3df6d732807ef1319fb7b8bb8522d0beac02"})
+    void anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext(String account) throws Exception {
+        start();
+        BranchReader reader = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL);
+        anvil.mine();
+        anvil.mine();
+        // The proxy keeps the parent's proofs as they were, as anvil does once it has begun to mine.
+        Map<JsonNode, JsonNode> proofs = new ConcurrentHashMap<>();
+        proxy.script = (method, params) -> method.equals("eth_getProof")
+                ? proofs.computeIfAbsent(params, _ -> anvil.answer(method, params))
+                : anvil.answer(method, params);
+        stateCheck = StateCheck.PROOFS;
+        readHead();
+        reader.read(Hash.parse(anvil.headHash()));
+        anvil.call("anvil_setBalance", account, "0x9");
+        anvil.mine();
+        assertThat(reader.read(Hash.parse(anvil.headHash())).accounts()).isEmpty();
+        anvil.mine();
+
+        Block next = reader.read(Hash.parse(anvil.headHash()));
+
+        assertThat(next.accounts()).filteredOn(each -> each.address().equals(Address.parse(account))).map(Account::balance).containsExactly(Amount.of(9));
+        assertThat(new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL).read(next.hash()))
+                .as("after a restart")
+                .isEqualTo(next);
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tipfleet.ingest.follow.ChangedAccounts.Reach;
+import tipfleet.ingest.follow.TrieComparison.Outcome;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
@@ -22,6 +24,9 @@ import tools.jackson.databind.JsonNode;
  * head after it was mined, and no trace shows that. But the state then no longer has the root that the header gives,
  * and any proof begins with its root. The next block is published with every account that anvil has. Safe for any
  * thread.
+ *
+ * <p>An edit that arrives while a block is being mined is under that block's root, and not in its parent's state. Only
+ * {@link StateProofs} show it. It counts as made just after the block, since only then do both states stand still.
  */
 final class AnvilEdits {
     /** Enough of the end of a key to name it, and little enough that any leaf has it whole. */
@@ -31,21 +36,23 @@ final class AnvilEdits {
         T run() throws InterruptedException;
     }
 
+    interface Reaches {
+        Reach of(Hash block) throws InterruptedException;
+    }
+
     private final NodeClient client;
     private final EthereumNode node;
+    private final StateProofs proofs;
 
     AnvilEdits(NodeClient client) {
         this.client = client;
         this.node = new EthereumNode(client);
+        this.proofs = new StateProofs(client, new Tracers(client));
     }
 
     /** Anvil's genesis header has no true root, so that block always counts as edited. */
     boolean isEdited(Hash block) throws InterruptedException {
-        JsonNode root = client.batch(List.of(EthereumNode.proof(new Address(0, 0, 0), block)))
-                .getFirst()
-                .at("/accountProof/0");
-        return !Hash.of(Keccak.hash(ReplyFields.parse(root, "proof", Hex::parse)))
-                .equals(node.stateRoot(block));
+        return !heldRoot(block).equals(node.stateRoot(block));
     }
 
     /** Whether {@code evm_revert} can still change that block's state. */
@@ -63,8 +70,8 @@ final class AnvilEdits {
         return snapshotsUpTo(block.height() - 1, block).containsAll(snapshots) ? Optional.of(result) : Optional.empty();
     }
 
-    Block completed(Block block) throws InterruptedException {
-        return isEdited(block.parent()) ? withAllAccounts(block) : block;
+    Block completed(Block block, Reaches reaches) throws InterruptedException {
+        return isEdited(block.parent()) || mayBeEditedWhileMined(block.parent(), reaches) ? withAllAccounts(block) : block;
     }
 
     /** The block with every account, whether or not its parent was edited. */
@@ -74,6 +81,30 @@ final class AnvilEdits {
 
     static NodeException reverted(BlockHeader block) {
         return new NodeException("anvil reverted to a snapshot while block " + block.height() + " was being read");
+    }
+
+    /** The root of the state that anvil has for that block. */
+    private Hash heldRoot(Hash block) throws InterruptedException {
+        JsonNode root = client.batch(List.of(EthereumNode.proof(new Address(0, 0, 0), block)))
+                .getFirst()
+                .at("/accountProof/0");
+        return Hash.of(Keccak.hash(ReplyFields.parse(root, "proof", Hex::parse)));
+    }
+
+    private boolean mayBeEditedWhileMined(Hash block, Reaches reaches) throws InterruptedException {
+        try {
+            Reach reach = reaches.of(block);
+            Outcome outcome = proofs.compare(
+                    reach.block(), heldRoot(reach.block().parent()), node.stateRoot(block), reach.touched());
+            return !outcome.complete()
+                    || !outcome.unexplained().isEmpty()
+                    || !outcome.changed().stream().map(Account::address).allMatch(reach.asked()::contains);
+        } catch (NodeBusyException e) {
+            throw e;
+        } catch (NodeException e) {
+            // After --load-state, anvil has no state below the one that it loaded.
+            return true;
+        }
     }
 
     private Set<String> snapshotsUpTo(long height, BlockHeader beingRead) throws InterruptedException {

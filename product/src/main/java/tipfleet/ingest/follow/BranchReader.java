@@ -1,5 +1,7 @@
 package tipfleet.ingest.follow;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.follow.ChangedAccounts.Explained;
+import tipfleet.ingest.follow.ChangedAccounts.Reach;
 import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.ingest.follow.Tracers.Traced;
 import tipfleet.protocol.ledger.Account;
@@ -28,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class BranchReader {
     private static final int TRIES = 3;
+    private static final int REMEMBERED = 64;
     private static final long MAINNET = 1;
 
     /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
@@ -44,6 +48,9 @@ final class BranchReader {
 
     /** Null unless the node is anvil. */
     private final @Nullable AnvilEdits edits;
+
+    /** Of anvil's latest blocks, so that each need not be traced again with its child. */
+    private final Cache<Hash, Reach> reaches = Caffeine.newBuilder().maximumSize(REMEMBERED).build();
 
     /** Null for anvil, or if the operator trusts the traces. */
     private final @Nullable StateProofs proofs;
@@ -127,12 +134,28 @@ final class BranchReader {
                     proofs.check(changes, explained.accounts());
                 }
                 Block block = changes.block().toBlock(chainId, explained.calls(), explained.accounts());
-                blocks.add(edits == null ? block : edits.completed(block));
+                if (edits != null) {
+                    reaches.put(block.hash(), changes.reach());
+                    block = edits.completed(block, this::reach);
+                }
+                blocks.add(block);
             } catch (NodeException e) {
                 failedChecks.add(e);
             }
         }
         return blocks;
+    }
+
+    private Reach reach(Hash hash) throws InterruptedException {
+        Reach known = reaches.getIfPresent(hash);
+        if (known != null) {
+            return known;
+        }
+        List<NodeException> failedChecks = new ArrayList<>();
+        return traced(checked(List.of(hash), failedChecks), failedChecks).stream()
+                .findFirst()
+                .orElseThrow(failedChecks::getFirst)
+                .reach();
     }
 
     /** Once anvil's state at a block has been edited, only the prestate tracer still says what the block left. */

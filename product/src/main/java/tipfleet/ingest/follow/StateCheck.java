@@ -4,7 +4,7 @@ package tipfleet.ingest.follow;
 enum StateCheck {
     /** By {@link StateProofs}. */
     PROOFS,
-    /** By {@link AnvilEdits}. Anvil's states need not have their headers' roots, so two of them cannot be compared. */
+    /** By {@link AnvilEdits}, which publishes what no block explains, where {@link StateProofs} would stop. */
     ANVIL,
     /** It takes the traces and the chain's rules for whole. */
     NONE;

@@ -56,14 +56,12 @@ final class StateProofs {
     void check(ChangedAccounts changes, List<Account> published) throws InterruptedException {
         BlockHeader block = changes.block().summary();
         Set<Address> addresses = changes.touched();
-        addresses.addAll(SYSTEM_CONTRACTS);
-        List<byte[]> nodes = proofNodes(addresses, block);
         Hash before = node.stateRoot(block.parent());
         Hash after = ReplyFields.hash(changes.block().header().json(), "stateRoot");
-        Outcome outcome = TrieComparison.of(before, after, addresses, nodes);
+        Outcome outcome = compare(block, before, after, addresses);
         if (!outcome.unexplained().isEmpty() && addresses.addAll(tracers.accountsRead(changes.block()))) {
             // Anvil keeps an empty account where a creation has failed, and the call tracer does not say where.
-            outcome = TrieComparison.of(before, after, addresses, proofNodes(addresses, block));
+            outcome = compare(block, before, after, addresses);
         }
         if (!outcome.unexplained().isEmpty()) {
             throw new NodeException(
@@ -81,6 +79,13 @@ final class StateProofs {
             throw new NodeException("the node's proofs do not lead to the state roots of " + block
                     + " and its parent: its state was edited, or is damaged");
         }
+    }
+
+    /** Compares the states of a block's parent and of the block, which should have those roots. */
+    Outcome compare(BlockHeader block, Hash before, Hash after, Set<Address> touched) throws InterruptedException {
+        Set<Address> addresses = new HashSet<>(touched);
+        addresses.addAll(SYSTEM_CONTRACTS);
+        return TrieComparison.of(before, after, addresses, proofNodes(addresses, block));
     }
 
     /** Proofs share most of their nodes, so a full block's are asked for in parts, and each node is kept once. */
