@@ -213,7 +213,9 @@ class FollowerIT {
                     .hasMessageContaining("-32002");
             anvil.fork(2, 3, random);
             assertThat(follow().awaitExit(2)).contains("give the same --state");
-            follow("--state", file.toString());
+            Child second = follow("--state", file.toString());
+            // It takes the branch for a stuck node's until it has seen it grow.
+            await().atMost(Child.PATIENCE).until(() -> second.output().contains("is on another branch"));
             anvil.mine(6, random);
             awaitTip();
 
