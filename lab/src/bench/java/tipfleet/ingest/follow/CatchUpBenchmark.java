@@ -43,7 +43,8 @@ class CatchUpBenchmark {
                 NodeClient replica =
                         new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 1)) {
             long startNanos = System.nanoTime();
-            try (Child follower = EthereumPrograms.follower(fleet, node.url(), "--trust-traces", "--state", state.toString())) {
+            try (Child follower =
+                    EthereumPrograms.follower(fleet, node.url(), "--trust-traces", "--state", state.toString())) {
                 long firstNanos = awaitHeight(replica, 0);
                 double seconds = (awaitHeight(replica, BLOCKS) - firstNanos) / 1e9;
                 System.out.printf(
@@ -71,7 +72,10 @@ class CatchUpBenchmark {
             long startNanos = System.nanoTime();
             int read = 0;
             try (CatchUp ahead = new CatchUp(
-                    headers, new BranchReader(client, 1337, ChainRules.ETHEREUM, StateCheck.NONE), headers.header(0), BLOCKS)) {
+                    headers,
+                    new BranchReader(client, 1337, ChainRules.ETHEREUM, StateCheck.NONE),
+                    headers.header(0),
+                    BLOCKS)) {
                 for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
                     read += stride.blocks().size();
                 }

@@ -403,32 +403,55 @@ class LyingNodeIT {
         assertThat(reader.read(Hash.parse(anvil.headHash()))).isEqualTo(readHead());
     }
 
+    /** The edited account is one that the block does not name, a system contract, and its payee, who ends as it began. */
     @ParameterizedTest
-    @ValueSource(strings = {"0x00000000000000000000000000000000000000c1", "0x000f3df6d732807ef1319fb7b8bb8522d0beac02"})
-    void anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext(String account) throws Exception {
+    @CsvSource({
+        "0x00000000000000000000000000000000000000c1, 9, 9",
+        "0x000f3df6d732807ef1319fb7b8bb8522d0beac02, 9, 9",
+        "0x000000000000000000000000000000000000abcd, 0, 5"
+    })
+    void anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext(String account, long set, long left)
+            throws Exception {
         start();
-        BranchReader reader = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL);
+        Map<String, Object> payment = Map.of("to", PAYEE.toString(), "value", "0x5", "gasPrice", "0x77359400");
         anvil.mine();
+        anvil.send(payment);
         anvil.mine();
-        // The proxy keeps the parent's proofs as they were, as anvil does once it has begun to mine.
-        Map<JsonNode, JsonNode> proofs = new ConcurrentHashMap<>();
-        proxy.script = (method, params) -> method.equals("eth_getProof")
-                ? proofs.computeIfAbsent(params, _ -> anvil.answer(method, params))
-                : anvil.answer(method, params);
+        // From a first try with no edit, the proxy keeps the parent's state and the traces on it, as anvil does.
+        JsonNode snapshot = anvil.call("evm_snapshot");
+        String parent = anvil.headHash();
+        Map<List<Object>, JsonNode> kept = new ConcurrentHashMap<>();
+        proxy.script = (method, params) -> params.findValuesAsString("blockHash")
+                        .contains(parent)
+                ? kept.computeIfAbsent(List.of(method, params), _ -> anvil.answer(method, params))
+                : method.startsWith("debug_") && !params.get(0).stringValue().equals(parent)
+                        ? kept.computeIfAbsent(List.of(method, params.get(1)), _ -> anvil.answer(method, params))
+                        : anvil.answer(method, params);
+        Runnable payAndMine = () -> {
+            anvil.call("anvil_setNextBlockBaseFeePerGas", "0x1");
+            anvil.send(payment);
+            anvil.mine();
+        };
+        payAndMine.run();
         stateCheck = StateCheck.PROOFS;
         readHead();
-        reader.read(Hash.parse(anvil.headHash()));
-        anvil.call("anvil_setBalance", account, "0x9");
-        anvil.mine();
-        assertThat(reader.read(Hash.parse(anvil.headHash())).accounts()).isEmpty();
+        stateCheck = StateCheck.ANVIL;
+        List<Account> unedited = readHead().accounts();
+        anvil.call("evm_revert", snapshot);
+        anvil.call("anvil_setBalance", account, Quantity.format(set));
+        payAndMine.run();
+        BranchReader reader = new BranchReader(client, PUBLIC_CHAIN, rules, stateCheck);
+        Block raced = reader.read(Hash.parse(anvil.headHash()));
         anvil.mine();
 
         Block next = reader.read(Hash.parse(anvil.headHash()));
 
-        assertThat(next.accounts()).filteredOn(each -> each.address().equals(Address.parse(account))).map(Account::balance).containsExactly(Amount.of(9));
-        assertThat(new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL).read(next.hash()))
-                .as("after a restart")
-                .isEqualTo(next);
+        assertThat(raced.accounts()).isEqualTo(unedited);
+        assertThat(next.accounts())
+                .filteredOn(each -> each.address().equals(Address.parse(account)))
+                .map(Account::balance)
+                .containsExactly(Amount.of(left));
+        assertThat(readHead()).as("after a restart").isEqualTo(next);
     }
 
     @Test
@@ -471,7 +494,8 @@ class LyingNodeIT {
             return unedited;
         };
 
-        Block block = new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL).read(Hash.parse(anvil.headHash()));
+        Block block =
+                new BranchReader(client, PUBLIC_CHAIN, rules, StateCheck.ANVIL).read(Hash.parse(anvil.headHash()));
 
         assertThat(block.hash()).hasToString(anvil.headHash());
         assertThat(block.accounts()).contains(new Account(ONE, Amount.of(9), 0));
@@ -611,7 +635,9 @@ class LyingNodeIT {
              'gas':'0x30000','isSystemTx':false,'input':'0x440a5e20%s'}
             """.formatted(new Hash(1, 2, 3, 4), PAYEE, "00".repeat(160)));
         TransactionType deposit = TransactionType.DEPOSIT;
-        anvil.call("eth_sendRawTransaction", Hex.format(deposit.envelope(deposit.encoding().read(prices, "").rlp())));
+        anvil.call(
+                "eth_sendRawTransaction",
+                Hex.format(deposit.envelope(deposit.encoding().read(prices, "").rlp())));
         anvil.mine();
         Block truth = readHead();
 

@@ -144,7 +144,9 @@ class UpstreamIT {
     @Test
     void aPinnedCallNamesNoBlockOnceAnvilHasEditedThatBlocksState() throws Exception {
         assertThat(post(call(READER, "'latest'")).block()).isPresent();
-        assertThat(post(call(READER, "'0x0'")).block()).as("the set-up edited genesis").isEmpty();
+        assertThat(post(call(READER, "'0x0'")).block())
+                .as("the set-up edited genesis")
+                .isEmpty();
 
         anvil.call("anvil_setBalance", new Address(0, 0, 0xed17).toString(), "0x1");
 

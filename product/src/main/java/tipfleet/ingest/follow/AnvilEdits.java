@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tipfleet.ingest.follow.ChangedAccounts.Reach;
 import tipfleet.ingest.follow.TrieComparison.Outcome;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -34,6 +33,13 @@ final class AnvilEdits {
 
     interface Read<T> {
         T run() throws InterruptedException;
+    }
+
+    /** The accounts whose place in the state a block may have changed, and what it is said to have left. */
+    record Reach(BlockHeader block, Set<Address> touched, List<Account> published) {
+        Reach(ChangedAccounts changes, List<Account> published) {
+            this(changes.block().summary(), changes.touched(), published);
+        }
     }
 
     interface Reaches {
@@ -71,7 +77,9 @@ final class AnvilEdits {
     }
 
     Block completed(Block block, Reaches reaches) throws InterruptedException {
-        return isEdited(block.parent()) || mayBeEditedWhileMined(block.parent(), reaches) ? withAllAccounts(block) : block;
+        return isEdited(block.parent()) || mayBeEditedWhileMined(block.parent(), reaches)
+                ? withAllAccounts(block)
+                : block;
     }
 
     /** The block with every account, whether or not its parent was edited. */
@@ -96,9 +104,13 @@ final class AnvilEdits {
             Reach reach = reaches.of(block);
             Outcome outcome = proofs.compare(
                     reach.block(), heldRoot(reach.block().parent()), node.stateRoot(block), reach.touched());
+            Set<Account> published = Set.copyOf(reach.published());
+            Map<Address, Account> held =
+                    node.accounts(published.stream().map(Account::address).toList(), block);
             return !outcome.complete()
                     || !outcome.unexplained().isEmpty()
-                    || !outcome.changed().stream().map(Account::address).allMatch(reach.asked()::contains);
+                    || !published.containsAll(outcome.changed())
+                    || !published.containsAll(held.values());
         } catch (NodeBusyException e) {
             throw e;
         } catch (NodeException e) {
@@ -110,7 +122,8 @@ final class AnvilEdits {
     private Set<String> snapshotsUpTo(long height, BlockHeader beingRead) throws InterruptedException {
         JsonNode metadata = client.call("anvil_metadata");
         if (metadata.path("latestBlockNumber").longValue(-1) < beingRead.height()) {
-            throw new NodeException("anvil has gone back below block " + beingRead.height() + " while it was being read");
+            throw new NodeException(
+                    "anvil has gone back below block " + beingRead.height() + " while it was being read");
         }
         return metadata.path("snapshots")
                 .propertyStream()

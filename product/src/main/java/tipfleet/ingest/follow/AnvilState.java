@@ -48,7 +48,8 @@ final class AnvilState {
                 return new FirstPart(accounts, 0);
             }
         }
-        LOG.warn("Anvil has a snapshot that can still change {}, so balances are known only from the next block", block);
+        LOG.warn(
+                "Anvil has a snapshot that can still change {}, so balances are known only from the next block", block);
         return new FirstPart(List.of(), block.height() + 1);
     }
 

@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.follow.AnvilEdits.Reach;
 import tipfleet.ingest.follow.ChangedAccounts.Explained;
-import tipfleet.ingest.follow.ChangedAccounts.Reach;
 import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.ingest.follow.Tracers.Traced;
 import tipfleet.protocol.ledger.Account;
@@ -50,7 +50,8 @@ final class BranchReader {
     private final @Nullable AnvilEdits edits;
 
     /** Of anvil's latest blocks, so that each need not be traced again with its child. */
-    private final Cache<Hash, Reach> reaches = Caffeine.newBuilder().maximumSize(REMEMBERED).build();
+    private final Cache<Hash, Reach> reaches =
+            Caffeine.newBuilder().maximumSize(REMEMBERED).build();
 
     /** Null for anvil, or if the operator trusts the traces. */
     private final @Nullable StateProofs proofs;
@@ -135,7 +136,7 @@ final class BranchReader {
                 }
                 Block block = changes.block().toBlock(chainId, explained.calls(), explained.accounts());
                 if (edits != null) {
-                    reaches.put(block.hash(), changes.reach());
+                    reaches.put(block.hash(), new Reach(changes, explained.accounts()));
                     block = edits.completed(block, this::reach);
                 }
                 blocks.add(block);
@@ -152,22 +153,25 @@ final class BranchReader {
             return known;
         }
         List<NodeException> failedChecks = new ArrayList<>();
-        return traced(checked(List.of(hash), failedChecks), failedChecks).stream()
+        ChangedAccounts changes = traced(checked(List.of(hash), failedChecks), failedChecks).stream()
                 .findFirst()
-                .orElseThrow(failedChecks::getFirst)
-                .reach();
+                .orElseThrow(failedChecks::getFirst);
+        return new Reach(
+                changes, explain(changes, node.accounts(changes.questions())).accounts());
     }
 
-    /** Once anvil's state at a block has been edited, only the prestate tracer still says what the block left. */
+    /** If anvil's state was edited after a block or while it was mined, only the prestate tracer says what the block did. */
     private Explained explain(ChangedAccounts changes, Map<AccountAt, Account> answers) throws InterruptedException {
-        if (edits != null && edits.isEdited(changes.block().summary().hash())) {
-            try {
-                return changes.explain(changes.asTraced(answers), node);
-            } catch (NodeException tracerLeftOneOut) {
-                return changes.explain(answers, node);
-            }
+        if (edits == null) {
+            return changes.explain(answers, node);
         }
-        return changes.explain(answers, node);
+        Map<AccountAt, Account> traced = changes.asTraced(answers);
+        boolean edited = edits.isEdited(changes.block().summary().hash());
+        try {
+            return changes.explain(edited ? traced : answers, node);
+        } catch (NodeException doesNotAddUp) {
+            return changes.explain(edited ? answers : traced, node);
+        }
     }
 
     private List<CheckedBlock> checked(List<Hash> hashes, List<NodeException> failedChecks)
@@ -210,8 +214,9 @@ final class BranchReader {
         if (chainId == MAINNET && ReplyFields.number(block, "number") < BYZANTIUM_HEIGHT) {
             for (JsonNode receipt : receipts) {
                 if (!receipt.hasNonNull("root")) {
-                    throw new NodeException("the receipts of block " + hash + " cannot be checked: it is from before"
-                            + " the Byzantium fork, and the node leaves out their root. Use geth, or start from a later block");
+                    throw new NodeException(
+                            "the receipts of block " + hash + " cannot be checked: it is from before"
+                                    + " the Byzantium fork, and the node leaves out their root. Use geth, or start from a later block");
                 }
                 receipt.asObject().remove("status");
             }

@@ -34,7 +34,14 @@ final class ChainCopier {
     private final NodeStatus status;
 
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
-    ChainCopier(NodeClient client, long chainId, ChainRules rules, boolean trustTraces, FleetSide fleet, Witness witness, NodeStatus status)
+    ChainCopier(
+            NodeClient client,
+            long chainId,
+            ChainRules rules,
+            boolean trustTraces,
+            FleetSide fleet,
+            Witness witness,
+            NodeStatus status)
             throws InterruptedException {
         this.client = client;
         this.node = new EthereumNode(client);
@@ -166,7 +173,9 @@ final class ChainCopier {
     private Block readConfirmed(BlockHeader header, long stateFrom) throws InterruptedException {
         Block block = reader.read(header.hash());
         if (header.height() <= stateFrom) {
-            block = anvil ? new AnvilEdits(client).whole(block) : fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
+            block = anvil
+                    ? new AnvilEdits(client).whole(block)
+                    : fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
         }
         node.requireCanonical(header);
         return block;

@@ -20,7 +20,6 @@ import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
-import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -34,9 +33,6 @@ final class ChangedAccounts {
 
     /** The changed accounts, and the reading of the call traces that explains their balances. */
     record Explained(List<CallTrace> calls, List<Account> accounts) {}
-
-    /** The accounts that a block {@link #touched}, and those of them whose balance and nonce the node is asked for. */
-    record Reach(BlockHeader block, Set<Address> touched, Set<Address> asked) {}
 
     private record Reading(List<CallTrace> calls, List<Address> unbalanced) {}
 
@@ -87,10 +83,6 @@ final class ChangedAccounts {
                 .filter(to -> !to.isNull())
                 .forEach(to -> touched.add(ReplyFields.parse(to, "callee", Address::parse)));
         return touched;
-    }
-
-    Reach reach() {
-        return new Reach(block.summary(), touched(), Set.copyOf(candidates));
     }
 
     /** What the node must be asked: each account that may have changed, before and after. */

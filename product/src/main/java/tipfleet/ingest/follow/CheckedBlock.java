@@ -52,7 +52,8 @@ final class CheckedBlock {
                 .map(json -> ReplyFields.hash(json, "hash"))
                 .toList();
         requireOneEach(hashes, receipts, "receipts", "transactionHash");
-        Optional<L1Attributes> prices = L1Attributes.of(block.path("transactions").path(0));
+        Optional<L1Attributes> prices =
+                L1Attributes.of(block.path("transactions").path(0));
         for (int i = 0; i < hashes.size(); i++) {
             JsonNode transaction = block.path("transactions").path(i);
             JsonNode receipt = receipts.path(i);
@@ -160,7 +161,10 @@ final class CheckedBlock {
             BlockRules.check(block);
             return block;
         } catch (InvalidBlockException e) {
-            throw new NodeException("the fleet cannot store block " + block.header() + ", since a transaction's logs, input or transfers are over its limits: " + e.getMessage(), e);
+            throw new NodeException(
+                    "the fleet cannot store block " + block.header()
+                            + ", since a transaction's logs, input or transfers are over its limits: " + e.getMessage(),
+                    e);
         }
     }
 

@@ -127,9 +127,11 @@ final class ForkGuard {
         boolean mayReplaceHead() {
             synchronized (ForkGuard.this) {
                 Sighting now = requireNonNull(last);
-                boolean seenToMove = movedSinceFleetHead || had.contains(now.fleetHead().hash());
+                boolean seenToMove =
+                        movedSinceFleetHead || had.contains(now.fleetHead().hash());
                 boolean alive = now.peerless()
-                        || (seenToMove && now.nodeHead().time() > now.fleetHead().time())
+                        || (seenToMove
+                                && now.nodeHead().time() > now.fleetHead().time())
                         || now.nodeHead().height() > heightAtStance;
                 return alive && outweighsHead(now);
             }

@@ -54,7 +54,8 @@ final class L1Attributes {
 
     /** Empty if the block has none, as on anvil, or has them in a layout that this release does not know. */
     static Optional<L1Attributes> of(JsonNode firstTransaction) {
-        if (!isDeposit(firstTransaction) || !ReplyFields.address(firstTransaction, "from").equals(DEPOSITOR)) {
+        if (!isDeposit(firstTransaction)
+                || !ReplyFields.address(firstTransaction, "from").equals(DEPOSITOR)) {
             return Optional.empty();
         }
         byte[] input = ReplyFields.bytes(firstTransaction, "input");
@@ -86,7 +87,9 @@ final class L1Attributes {
     private boolean addBedrock(ObjectNode receipt, BigInteger gas, BigInteger fee) {
         BigInteger price = put(receipt, "l1GasPrice", number(SELECTOR_BYTES + 2 * WORD, WORD));
         BigInteger scalar = number(SELECTOR_BYTES + 7 * WORD, WORD);
-        receipt.put("l1FeeScalar", new BigDecimal(scalar, SCALAR_DECIMALS).stripTrailingZeros().toPlainString());
+        receipt.put(
+                "l1FeeScalar",
+                new BigDecimal(scalar, SCALAR_DECIMALS).stripTrailingZeros().toPlainString());
         return gas.multiply(price).multiply(scalar).divide(MILLION).equals(fee);
     }
 
@@ -122,6 +125,7 @@ final class L1Attributes {
     }
 
     private static boolean isDeposit(JsonNode transaction) {
-        return transaction.hasNonNull("type") && ReplyFields.number(transaction, "type") == TransactionType.DEPOSIT.code();
+        return transaction.hasNonNull("type")
+                && ReplyFields.number(transaction, "type") == TransactionType.DEPOSIT.code();
     }
 }

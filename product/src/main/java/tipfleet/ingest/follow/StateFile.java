@@ -110,10 +110,7 @@ final class StateFile {
         Entry entry;
         try {
             entry = new Entry(
-                    new Account(
-                            Address.parse(prefixed(address)),
-                            Amount.of(number(json, "balance")),
-                            nonce(json)),
+                    new Account(Address.parse(prefixed(address)), Amount.of(number(json, "balance")), nonce(json)),
                     json.has("root") ? Hash.of(bytes(json, "root")) : storageRoot(json.path("storage")),
                     json.has("codeHash") ? Hash.of(bytes(json, "codeHash")) : codeHash(bytes(json, "code")));
         } catch (IllegalArgumentException e) {

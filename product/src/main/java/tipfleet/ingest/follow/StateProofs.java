@@ -96,15 +96,19 @@ final class StateProofs {
         }
         Set<JsonNode> nodes = new HashSet<>();
         try {
-            for (List<RpcCall> part : calls.stream().gather(Gatherers.windowFixed(PROOFS_AT_ONCE)).toList()) {
+            for (List<RpcCall> part :
+                    calls.stream().gather(Gatherers.windowFixed(PROOFS_AT_ONCE)).toList()) {
                 client.batch(part).forEach(proof -> proof.path("accountProof").forEach(nodes::add));
             }
         } catch (NodeBusyException e) {
             throw e;
         } catch (NodeException e) {
             throw new NodeException(
-                    "the node must give eth_getProof for " + block + " and its parent, " + WHY + ": " + e.getMessage(), e);
+                    "the node must give eth_getProof for " + block + " and its parent, " + WHY + ": " + e.getMessage(),
+                    e);
         }
-        return nodes.stream().map(encoded -> ReplyFields.parse(encoded, "proof", Hex::parse)).toList();
+        return nodes.stream()
+                .map(encoded -> ReplyFields.parse(encoded, "proof", Hex::parse))
+                .toList();
     }
 }

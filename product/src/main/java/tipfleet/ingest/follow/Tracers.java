@@ -143,13 +143,14 @@ final class Tracers {
     private Traced alone(CheckedBlock block) throws InterruptedException {
         Hash hash = block.summary().hash();
         List<JsonNode> diffs = results(block, ask(ofBlock(hash, STATE_DIFFS)));
-        List<JsonNode> topCalls = either(hash, () -> completed(block, ask(ofBlock(hash, CALLS))), "for each transaction", () -> {
-            List<JsonNode> each = new ArrayList<>();
-            for (CheckedTransaction transaction : block.transactions()) {
-                each.add(topCall(transaction.hash()));
-            }
-            return each;
-        });
+        List<JsonNode> topCalls =
+                either(hash, () -> completed(block, ask(ofBlock(hash, CALLS))), "for each transaction", () -> {
+                    List<JsonNode> each = new ArrayList<>();
+                    for (CheckedTransaction transaction : block.transactions()) {
+                        each.add(topCall(transaction.hash()));
+                    }
+                    return each;
+                });
         return new Traced(block, topCalls, diffs);
     }
 
@@ -164,7 +165,11 @@ final class Tracers {
     }
 
     private JsonNode topCall(Hash transaction) throws InterruptedException {
-        return either(transaction, () -> ofTransaction(transaction, CALLS), "by a JavaScript tracer", () -> ofTransaction(transaction, PAYMENTS));
+        return either(
+                transaction,
+                () -> ofTransaction(transaction, CALLS),
+                "by a JavaScript tracer",
+                () -> ofTransaction(transaction, PAYMENTS));
     }
 
     /** Tries both ways, beginning with the usual one unless that has failed before. */

@@ -295,9 +295,9 @@ class BranchReaderTest {
         StateCheck check = StateCheck.of(chainId, false, trustTraces);
         List<NodeException> failedChecks = new ArrayList<>();
 
-        assertThat(new BranchReader(client, chainId, ChainRules.ETHEREUM, check).readOnce(List.of(hash), failedChecks)).isEmpty();
-        assertThat(failedChecks.getFirst())
-                .hasMessageContainingAll("must give eth_getProof", "proof window");
+        assertThat(new BranchReader(client, chainId, ChainRules.ETHEREUM, check).readOnce(List.of(hash), failedChecks))
+                .isEmpty();
+        assertThat(failedChecks.getFirst()).hasMessageContainingAll("must give eth_getProof", "proof window");
     }
 
     @Test
@@ -306,7 +306,9 @@ class BranchReaderTest {
             throw new ScriptedServer.RpcError(method.equals("eth_getProof") ? -32601 : -32000, "no");
         };
 
-        assertThatThrownBy(new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.of(1, false, false))::requireMethods)
+        assertThatThrownBy(
+                        new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.of(1, false, false))
+                                ::requireMethods)
                 .isInstanceOf(SetupException.class)
                 .hasMessageContaining("does not offer eth_getProof");
         new BranchReader(client, 1, ChainRules.ETHEREUM, StateCheck.of(1, false, true)).requireMethods();
@@ -322,7 +324,8 @@ class BranchReaderTest {
 
         Throwable stop = catchThrowable(() -> read(hash));
 
-        assertThat(stop).hasMessageContainingAll("only nonces below 2^63", address(3).toString());
+        assertThat(stop)
+                .hasMessageContainingAll("only nonces below 2^63", address(3).toString());
         KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 

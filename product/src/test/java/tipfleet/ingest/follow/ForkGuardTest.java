@@ -149,7 +149,9 @@ class ForkGuardTest {
 
         assertThat(mayReplaceWith(block('a', height), 100)).isFalse();
         assertThat(node.doubtsHead()).isTrue();
-        assertThat(mayReplaceWith(block('a', height + 1), 101)).as("it was a true fork").isTrue();
+        assertThat(mayReplaceWith(block('a', height + 1), 101))
+                .as("it was a true fork")
+                .isTrue();
     }
 
     /** It sees just what it would if one healthy node had left the head for that block. */

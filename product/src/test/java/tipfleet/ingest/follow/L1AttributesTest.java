@@ -35,7 +35,8 @@ class L1AttributesTest {
     void aReceiptsPricesAreThoseOfItsBlockWhateverTheNodeSays(String selector, String end, String added) {
         JsonNode truth = json("{" + PRICES + added + "}");
         ObjectNode given = json("{'l1Fee':'0x3cfa998f','l1GasUsed':'0x06bf'}").asObject();
-        L1Attributes attributes = L1Attributes.of(deposit(selector + ECOTONE + end)).orElseThrow();
+        L1Attributes attributes =
+                L1Attributes.of(deposit(selector + ECOTONE + end)).orElseThrow();
 
         assertThat(attributes.corrected(PAYMENT, given)).isEqualTo(truth);
         TransactionFee.OP_STACK_FIELDS.forEach(name -> given.putIfAbsent(name, json("'0x1'")));
@@ -56,7 +57,8 @@ class L1AttributesTest {
 
     @Test
     void gasThatIsOneOutGivesNoReceipt() {
-        L1Attributes attributes = L1Attributes.of(deposit("0x440a5e20" + ECOTONE)).orElseThrow();
+        L1Attributes attributes =
+                L1Attributes.of(deposit("0x440a5e20" + ECOTONE)).orElseThrow();
 
         for (String gas : List.of("0x6be", "0x6c0")) {
             assertThatThrownBy(() -> attributes.corrected(PAYMENT, json("{" + PRICES.replace("0x6bf", gas) + "}")))
@@ -76,12 +78,15 @@ class L1AttributesTest {
     void nobodyButTheChainGivesPrices() {
         String input = "0x440a5e20" + ECOTONE;
 
-        assertThat(L1Attributes.of(deposit(input).put("from", "0x" + "11".repeat(20)))).isEmpty();
+        assertThat(L1Attributes.of(deposit(input).put("from", "0x" + "11".repeat(20))))
+                .isEmpty();
         assertThat(L1Attributes.of(deposit(input).put("type", "0x2"))).isEmpty();
         assertThat(L1Attributes.of(deposit("0x440a5e20"))).isEmpty();
     }
 
     private static ObjectNode deposit(String input) {
-        return json("{'type':'0x7e','from':'0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001'}").asObject().put("input", input);
+        return json("{'type':'0x7e','from':'0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001'}")
+                .asObject()
+                .put("input", input);
     }
 }
