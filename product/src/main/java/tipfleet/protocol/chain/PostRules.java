@@ -95,15 +95,18 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
 
     /**
      * Whether the post of a block with an unknown parent says that the ledger has left the first block too. While no block
-     * is final, such a fork is not too deep for its height alone.
+     * is final, such a fork is not too deep for its height alone. A block at the height of the first, or of its parent, is a rival
+     * for certain. A lower one may be an ancestor, and one just above may have overtaken its parent, so those need the publisher's word.
      */
     public boolean leavesFirstBlock(Chain chain, BlockInfo block, Placement placement) {
         Chain.Root root = chain.root();
-        return edition > 0
-                && namesHead(chain, placement)
-                && root != null
-                && chain.settledCount() == 0
-                && block.height() - 2 <= root.height();
+        if (edition == 0 || root == null || chain.settledCount() > 0) {
+            return false;
+        }
+        boolean rival = block.height() == root.height() || block.height() - 1 == root.height();
+        return rival
+                ? !namesAnotherHead(chain, placement)
+                : namesHead(chain, placement) && block.height() - 2 <= root.height();
     }
 
     /** Whether a block that is registered in that way ends the alarm. A staged one leaves the dead head where it is. */

@@ -222,6 +222,21 @@ class PostHistoryTest {
         assertThat(state.tooDeepFork()).isEqualTo(childOfRival);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void aRivalOfTheFirstBlockOrOfItsParentRaisesTheAlarmUnlessItIsLate(int height) {
+        List<BlockInfo> line = serveLine(3);
+        Hash elsewhere = new Hash(7, 7, 7, 7);
+        BlockInfo rival = blocks.block(height, elsewhere);
+        post(rival, Placement.HEAD.onlyAfter(line.getFirst().hash()));
+        post(blocks.block(8, elsewhere), Placement.HEAD);
+        assertThat(state.tooDeepFork()).as("a lower block may be an ancestor").isNull();
+
+        assertThat(post(rival, Placement.STAGED)).isEqualTo(Verdict.UNKNOWN_PARENT);
+
+        assertThat(state.tooDeepFork()).isEqualTo(rival);
+    }
+
     @Test
     void theTipFollowsAReturnToAnAbandonedBlock() {
         BlockInfo first = serveLine(1).getFirst();
