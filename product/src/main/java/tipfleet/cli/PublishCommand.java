@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.SynchronousQueue;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tipfleet.ingest.publish.BlockPipe;
+import tipfleet.ingest.publish.BlockTimes;
 import tipfleet.ingest.publish.BranchEnd;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
@@ -76,7 +78,9 @@ final class PublishCommand implements Callable<Integer> {
     private void publishAll(BlockPipe in, StreamPublisher publisher) throws IOException, InterruptedException {
         BlockingQueue<Input> inputs = new SynchronousQueue<>();
         Thread reader = Thread.ofPlatform().name("reader").daemon().start(() -> read(in, inputs));
-        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : BlockPipe.DRY.toNanos();
+        boolean mayBeLive = !Files.isRegularFile(file);
+        long pauseNanos = mayBeLive ? BlockPipe.DRY.toNanos() : Long.MAX_VALUE;
+        BlockTimes times = new BlockTimes();
         BranchEnd end = new BranchEnd();
         try {
             for (int blocks = 0; ; ) {
@@ -88,6 +92,9 @@ final class PublishCommand implements Callable<Integer> {
                     }
                     case Input.Next(BlockJson.Exported(Block block, long stateFrom)) -> {
                         publisher.publish(block, stateFrom);
+                        if (mayBeLive && times.endsFork(block.header(), publisher.holdsBlockBack(), Instant.now())) {
+                            publisher.finishBranch();
+                        }
                         end.blockCame(publisher.hasOutgrownHead(), System.nanoTime());
                         blocks++;
                     }

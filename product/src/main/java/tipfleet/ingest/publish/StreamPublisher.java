@@ -96,6 +96,10 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
+    public boolean holdsBlockBack() {
+        return held != null;
+    }
+
     /** Whether a block is held back whose branch is higher than the head that it replaces. */
     public boolean hasOutgrownHead() {
         BlockHeader replaced = held == null ? null : held.branch().replaces();

@@ -42,6 +42,13 @@ class BlockPipeTest {
     }
 
     @Test
+    void aGapMustBeLongEnoughBothWithinABlockAndAfterIt() throws Exception {
+        read(bytes(0, 100), gap(2_999), gap(1), rest(100), gap(19), gap(1));
+
+        assertThat(readUpToMillis).containsExactly(ON_ITS_WAY, 3_000L, ON_ITS_WAY, 3_020L);
+    }
+
+    @Test
     void aBufferThatHoldsBackEachBlocksEndIsReadUpToItsLastPush() throws Exception {
         read(bytes(0, 100), gap(2_000), rest(100), bytes(0, 50), gap(2_000), rest(50), bytes(0, 9), gap(30), rest(9));
 
