@@ -1,10 +1,8 @@
 package tipfleet.coordinator.node;
 
 import java.util.List;
-import java.util.stream.Stream;
 import tipfleet.coordinator.raft.LogImage;
 import tipfleet.coordinator.raft.StateFunctions;
-import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.ledger.Bytes;
@@ -68,11 +66,7 @@ final class StateEncoding implements StateFunctions {
 
     @Override
     public List<Integer> lineage(Bytes state) {
-        Chain chain = snapshot(state).chain();
-        return Stream.concat(
-                        chain.lineage().stream().map(GenerationStart::parent),
-                        Stream.of(Terms.generation(chain.version())))
-                .toList();
+        return GenerationStart.lastGenerations(snapshot(state).chain());
     }
 
     @Override

@@ -57,6 +57,17 @@ public record GenerationStart(int parent, int generation, long settledCount, lon
         return outgrown ? OptionalLong.of(0) : OptionalLong.empty();
     }
 
+    /** The generations that the chain has run in, oldest first, as far back as it has forgotten none between them. */
+    public static List<Integer> lastGenerations(Chain chain) {
+        List<Integer> newestFirst = new ArrayList<>(List.of(Terms.generation(chain.version())));
+        for (GenerationStart start : chain.lineage().reversed()) {
+            if (start.generation() == newestFirst.getLast()) {
+                newestFirst.add(start.parent());
+            }
+        }
+        return newestFirst.reversed();
+    }
+
     /** How much of each generation's log the chain has, newest generation first. */
     private static Map<Integer, Long> inherited(Chain chain) {
         Map<Integer, Long> counts = new LinkedHashMap<>();

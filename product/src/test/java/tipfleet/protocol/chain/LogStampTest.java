@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LogStampTest {
@@ -104,5 +105,10 @@ class LogStampTest {
         assertThat(new LogStamp(LogStamp.UNNAMED, 20).isOf(restored.chain)).isTrue();
         assertThat(new LogStamp(LogStamp.UNNAMED, 21).isOf(restored.chain)).isFalse();
         assertThat(restored.chain.lineage()).hasSize(GenerationStart.MOST_REMEMBERED);
+        assertThat(GenerationStart.lastGenerations(restored.chain))
+                .as("no founder takes the forgotten ones for passed over")
+                .isEqualTo(IntStream.range(200 - GenerationStart.MOST_REMEMBERED, 200)
+                        .boxed()
+                        .toList());
     }
 }
