@@ -12,7 +12,7 @@ That lost the tips all the same if the restoring node's date was behind, or an e
 **Fix.** [A restore marks its history](bug-core3-outbid-forgets-accepted-block.md), and a disk or replica without the mark is never the seed. The date stays, to keep numbers apart.
 
 **The same dates stopped healthy nodes.** Start numbers are drawn from the date too. The returning disk knew higher ones for the restored nodes, so both took themselves for replaced and stopped for good. A node of a restored
-fleet now takes a higher number instead, once for each disk that may return. That is as safe as a restart. A twin at the same address is outranked again, and stops then. A replaced process of a restored fleet may thus be ignored, and not stopped.
+fleet now takes a higher number instead, once for each disk that may return. That is as safe as a restart. A twin at the same address is outranked again, and stops then. A process whose seat has moved [stops at once](bug-core7-wrong-date-stops-node.md).
 
 **With no restore.** If some disks go back together with the archive, the nodes found by themselves, and nothing marks that history. Marking every founding that has few logs would need an operator after a crash at the wrong moment.
 [A founder that hears of both histories stops](bug-two-histories.md).

@@ -163,7 +163,7 @@ final class AdminRoutes {
         if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
             try {
                 archivedMoves.forgetUnknown();
-            } catch (ArchiveAwayException e) {
+            } catch (IOException e) {
                 throw new ApiException(503, "archive_away", "cannot restore from the archive: " + e.getMessage());
             }
         }
@@ -173,7 +173,8 @@ final class AdminRoutes {
 
     /** If the archive cannot tell, the founding waits for it and says so. */
     private boolean isLeft() {
-        return member.isLeft().exceptionally(_ -> false).join();
+        return !member.status().role().votes()
+                && member.isLeft().exceptionally(_ -> false).join();
     }
 
     /** Where to pass the call on to, if anywhere. */

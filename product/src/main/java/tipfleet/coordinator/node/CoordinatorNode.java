@@ -79,7 +79,7 @@ public final class CoordinatorNode implements AutoCloseable {
         EventLoop fleetLoop = fleetLoops.next();
 
         ArchivedMoves archivedMoves = resources.add(new ArchivedMoves(archive, moves));
-        PeerLinks peers = new PeerLinks(network, peerLoop, group, moves);
+        PeerLinks peers = new PeerLinks(network, peerLoop, group, moves, archivedMoves::learnIfStoredLater);
         DiskLogFile log = new DiskLogFile(data.resolve(LOG_FILE));
         RaftMember.upgrade(log, image -> {
             Bytes state = LogMigration.replay(image);
@@ -116,7 +116,7 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
         peers.start(member, settings.port(), resources);
         host.start();
-        archivedMoves.start();
+        archivedMoves.start(member::isLeft);
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
         Thread.ofPlatform().daemon().name("rehearsal").start(LeaderWarmUp::run);

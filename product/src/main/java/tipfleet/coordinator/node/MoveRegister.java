@@ -64,9 +64,21 @@ final class MoveRegister {
 
     /** Returns whether any was news, as it is once for each replacement. It then waits for the disk. */
     synchronized boolean learn(List<Move> moves) {
-        if (!book.learn(moves)) {
-            return false;
+        boolean news = book.learn(moves);
+        if (news) {
+            changed();
         }
+        return news;
+    }
+
+    /** For a node that a restore has left, whose own moves are those of the lost site. */
+    synchronized void replace(List<Move> moves) {
+        if (book.replace(moves)) {
+            changed();
+        }
+    }
+
+    private void changed() {
         try {
             DurableFiles.write(file, StoredMoves.encode(book.moves()));
         } catch (IOException e) {
@@ -77,7 +89,6 @@ final class MoveRegister {
         }
         book.moves().forEach(move -> LOG.info("{} is now the node at {}", move.seat(), move.endpoint()));
         listeners.forEach(Runnable::run);
-        return true;
     }
 
     private static List<Move> read(Path file) throws IOException {

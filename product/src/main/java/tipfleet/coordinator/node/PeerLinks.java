@@ -7,11 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Envelope;
 import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.PeerMessage;
 import tipfleet.coordinator.raft.RaftMember;
@@ -47,7 +50,7 @@ final class PeerLinks {
      * The first message on a link.
      *
      * @param process a random number
-     * @param moves for a node with an empty folder, whose settings may lead to no peer any more
+     * @param moves for a node with an old or empty folder, whose settings may lead to no peer any more
      */
     record Introduction(Group group, long process, List<Move> moves) implements Up {}
 
@@ -58,18 +61,22 @@ final class PeerLinks {
      *
      * @param numbers tell a process that was replaced so
      * @param seatIsAt where the dialler's seat is taken to be, if the dialler has not been found there
+     * @param hasLog whether {@code restores} are those of a log. Release 0.5.0 gives neither
      */
     record Greeting(
             long process,
             List<Move> moves,
             StartNumbers numbers,
-            @Nullable Endpoint seatIsAt) {}
+            @Nullable Endpoint seatIsAt,
+            boolean hasLog,
+            List<Long> restores) {}
 
     private final Network network;
     private final EventLoop loop;
     private final Introduction self;
     private final MoveRegister register;
     private final AddressBook book;
+    private final Consumer<Move> learnIfArchived;
     private final Map<String, Link<Up>> outgoing = new ConcurrentHashMap<>();
 
     private record Seated(Endpoint address, long process) {}
@@ -80,7 +87,8 @@ final class PeerLinks {
     /** Where each peer that ignores this process looks for its seat. */
     private final Map<String, Endpoint> ignoredBy = new ConcurrentHashMap<>();
 
-    PeerLinks(Network network, EventLoop loop, Group group, MoveRegister register) {
+    PeerLinks(Network network, EventLoop loop, Group group, MoveRegister register, Consumer<Move> learnIfArchived) {
+        this.learnIfArchived = learnIfArchived;
         this.network = network;
         this.loop = loop;
         this.self = new Introduction(group, new Random().nextLong(), List.of());
@@ -99,7 +107,13 @@ final class PeerLinks {
                         new Endpoint(node.host(), Ports.relay(node.port())),
                         SERVICE,
                         new Outgoing(seat, node, member))));
+        AtomicReference<Endpoint> ownAddress =
+                new AtomicReference<>(book.endpoint(self.group().self()));
         register.onChange(() -> {
+            Endpoint now = book.endpoint(self.group().self());
+            if (!now.equals(ownAddress.getAndSet(now))) {
+                member.ownSeatMoved();
+            }
             member.seatMoved();
             dialers.refresh();
             loop.execute(incoming::greetAll);
@@ -146,7 +160,10 @@ final class PeerLinks {
 
         @Override
         public void received(Link<Up> link, Greeting greeting) {
-            register.learn(greeting.moves());
+            // The moves of a host that a restore has left lead to the lost site.
+            if (!greeting.hasLog() || !member.hasLeft(greeting.restores())) {
+                register.learn(greeting.moves());
+            }
             // The moves may have said that this is a replaced host, whose start number would stop its replacement.
             if (address.equals(book.endpoint(seat))) {
                 seated.put(seat, new Seated(address, greeting.process()));
@@ -184,10 +201,7 @@ final class PeerLinks {
                     ignoredBy.remove(peer.group().self());
                     member.receive(peer.group().self(), envelope);
                 } else if (envelope.message() instanceof PeerMessage.Hello(MemberStatus status)) {
-                    // A host that a restore has left does not run, and its moves may lead to dead addresses.
-                    if (status.hasLeader() && member.status().role() == MemberStatus.Role.BLANK) {
-                        register.learn(peer.moves());
-                    }
+                    lookFor(peer, status);
                     greet(link, peer);
                 }
             }
@@ -222,10 +236,36 @@ final class PeerLinks {
             }
         }
 
+        /**
+         * The stranger may be a host that a restore has left. That has no leader, and the restore has deleted its moves from the archive.
+         * If this node is the one that is left, its own moves are what hides the stranger.
+         */
+        private void lookFor(Introduction stranger, MemberStatus status) {
+            MemberStatus own = member.status();
+            if (status.hasLeader() && own.role() == MemberStatus.Role.BLANK) {
+                register.learn(stranger.moves());
+            } else if (!own.hasLeader()) {
+                String seat = stranger.group().self();
+                stranger.moves().stream()
+                        .filter(move ->
+                                move.seat().equals(seat) && !move.endpoint().equals(book.endpoint(seat)))
+                        .forEach(learnIfArchived);
+                if (status.hasLeader() && !stranger.moves().equals(book.moves())) {
+                    var _ = member.isLeft().thenAccept(left -> {
+                        if (left) {
+                            register.replace(stranger.moves());
+                        }
+                    });
+                }
+            }
+        }
+
         private void greet(Link<Greeting> link, Introduction peer) {
             Endpoint seatIsAt =
                     isSeated(peer) ? null : book.endpoint(peer.group().self());
-            link.send(new Greeting(self.process(), book.moves(), member.startNumbers(), seatIsAt));
+            boolean hasLog = member.status().end().isAfter(LogPosition.START);
+            link.send(new Greeting(
+                    self.process(), book.moves(), member.startNumbers(), seatIsAt, hasLog, member.restores()));
         }
 
         private boolean isSeated(Introduction peer) {

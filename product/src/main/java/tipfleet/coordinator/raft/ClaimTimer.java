@@ -50,10 +50,9 @@ final class ClaimTimer {
                         ? peer.getKey().compareTo(group.self()) < 0
                         : !reachesArchive)
                 .count();
-        long patience = running >= group.majority()
-                ? ELECTION_NANOS
+        long forPeers = running >= group.majority()
+                ? SlowDisks.stretch(ELECTION_NANOS, syncNanos)
                 : peers.size() < group.peers().size() ? ABSENT_PEER_NANOS : 0;
-        long forPeers = patience == 0 ? 0 : SlowDisks.stretch(patience, syncNanos);
         return nowNanos - unhinderedSinceNanos >= forPeers + earlierInTurn * SlowDisks.stretch(TURN_NANOS, syncNanos);
     }
 

@@ -57,6 +57,7 @@ final class MemberLifecycle {
     private boolean replaced;
     private volatile @Nullable Consensus consensus;
     private volatile List<Long> restores = List.of();
+    private volatile boolean seatMovedSinceRun;
     private volatile MemberStatus status;
     private volatile @Nullable String obstacle;
 
@@ -89,9 +90,14 @@ final class MemberLifecycle {
         return Optional.ofNullable(obstacle);
     }
 
-    /** Whether this member waits with a log that the record's last restore has left. Safe for any thread. */
-    boolean isLeftBy(Checkpoint record) {
-        return consensus == null && Candidates.isLeft(restores, member.states().restores(record.state()));
+    /** Those of its log, as of when it last began to wait or to run. Safe for any thread. */
+    List<Long> restores() {
+        return restores;
+    }
+
+    /** Safe for any thread. */
+    void ownSeatMoved() {
+        seatMovedSinceRun = true;
     }
 
     void tick() {
@@ -237,6 +243,8 @@ final class MemberLifecycle {
         recovery = null;
         obstacle = null;
         hasRun = true;
+        seatMovedSinceRun = false;
+        noteRestores();
         restoreUntilNanos = Long.MIN_VALUE;
         invitations = entrance.invitations();
         Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside, this::foundAbove);
@@ -265,12 +273,11 @@ final class MemberLifecycle {
 
     /**
      * A process that has never voted can become the later one, as can one that an operator has given the seat: its
-     * predecessor's host has merely booted again. So can one of a restored fleet, once for each disk of the lost history that may
-     * return: the restore has forgotten the numbers that those disks know. Any other may have been replaced for good reason.
+     * predecessor's host has merely booted again. Any other may have been replaced for good reason.
      */
     private void outranked() {
         stop();
-        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean() || mayBeByALostDisk()) {
+        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean() || mayBeByAnEarlierProcess()) {
             member.numbers().takeNewNumber();
             recovery = diskTrouble == null ? newRecovery() : null;
             return;
@@ -285,10 +292,14 @@ final class MemberLifecycle {
         member.listener().replaced();
     }
 
-    private boolean mayBeByALostDisk() {
-        StateFunctions states = member.states();
-        return ++timesOutranked < member.group().majority()
-                && !states.restores(states.replay(log.image())).isEmpty();
+    /**
+     * Under a wrong date, a disk that was away may know a higher number from before this process: that of a peer which has not spoken
+     * yet, or one of a history that a restore has forgotten. Fewer than most can have been away.
+     */
+    private boolean mayBeByAnEarlierProcess() {
+        return !seatMovedSinceRun
+                && (!member.numbers().isAcceptedByEveryPeer() || !restores.isEmpty())
+                && ++timesOutranked < member.group().majority();
     }
 
     private void stepAside(IOException cause) {
@@ -349,8 +360,12 @@ final class MemberLifecycle {
                 Release.VERSION);
     }
 
-    private Recovery newRecovery() {
+    private void noteRestores() {
         restores = member.states().restores(member.states().replay(log.image()));
+    }
+
+    private Recovery newRecovery() {
+        noteRestores();
         return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe, this::advance);
     }
 

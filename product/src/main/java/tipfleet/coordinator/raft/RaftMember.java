@@ -59,6 +59,7 @@ public final class RaftMember {
 
     private final Group group;
     private final Host host;
+    private final StateFunctions states;
     private final StartNumberTable numbers;
     private final PeerSender sender;
     private final RoundTrips roundTrips;
@@ -83,6 +84,7 @@ public final class RaftMember {
             throws IOException {
         this.group = group;
         this.host = host;
+        this.states = states;
         this.numbers = new StartNumberTable(group, host.calendar(), host.random());
         this.sender =
                 new PeerSender(group, host.network(), numbers, host.random().nextLong());
@@ -133,16 +135,33 @@ public final class RaftMember {
         host.logThread().execute(lifecycle::restore);
     }
 
-    /** Asks the archive whether this member waits with a log from before the fleet's last restore. */
+    /** Asks the archive whether this member lacks the fleet's last restore, as an old host or an empty folder does. */
     public CompletableFuture<Boolean> isLeft() {
         return host.archive()
                 .newestSoundRecord()
-                .thenApply(record -> record.filter(lifecycle::isLeftBy).isPresent());
+                .thenApply(record -> record.filter(
+                                found -> Candidates.isLeft(restores(), states.restores(found.state())))
+                        .isPresent());
+    }
+
+    /** The ids of the restores that this member's log descends from. */
+    public List<Long> restores() {
+        return lifecycle.restores();
+    }
+
+    /** Whether a log with those restores lacks this member's last. */
+    public boolean hasLeft(List<Long> theirs) {
+        return Candidates.isLeft(theirs, /* other= */ restores());
     }
 
     /** A seat is at another address than this member thought. */
     public void seatMoved() {
         host.logThread().execute(lifecycle::seatMoved);
+    }
+
+    /** That seat is this member's own. To be called before the start numbers that came with the news are learnt. */
+    public void ownSeatMoved() {
+        lifecycle.ownSeatMoved();
     }
 
     public StartNumbers startNumbers() {
@@ -225,7 +244,7 @@ public final class RaftMember {
     }
 
     public void receive(String peer, Envelope envelope) {
-        numbers.learn(envelope.numbers());
+        numbers.learnFrom(peer, envelope.numbers());
         if (!numbers.isCurrent(peer, envelope.numbers().of(peer))) {
             return;
         }

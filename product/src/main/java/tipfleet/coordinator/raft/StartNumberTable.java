@@ -1,7 +1,9 @@
 package tipfleet.coordinator.raft;
 
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import tipfleet.protocol.StartNumbers;
 
@@ -22,6 +24,7 @@ final class StartNumberTable {
     private final Group group;
     private final InstantSource calendar;
     private final RandomGenerator random;
+    private final Set<String> acceptedBy = new HashSet<>();
     private volatile StartNumbers known = StartNumbers.NONE;
 
     /** Kept apart, since the table's entry for this member must be the number that this process took. */
@@ -45,6 +48,18 @@ final class StartNumberTable {
                 known = known.with(entry.getKey(), entry.getValue());
             }
         }
+    }
+
+    synchronized void learnFrom(String peer, StartNumbers heard) {
+        learn(heard);
+        if (!isOutranked()) {
+            acceptedBy.add(peer);
+        }
+    }
+
+    /** Whether each peer has shown this process that it knows no higher number for its name. */
+    synchronized boolean isAcceptedByEveryPeer() {
+        return acceptedBy.containsAll(group.peers());
     }
 
     synchronized void takeNewNumber() {

@@ -50,6 +50,14 @@ public final class AddressBook {
                 .toList();
     }
 
+    /** Forgets every other move, and returns whether that changed anything. */
+    public synchronized boolean replace(Collection<Move> heard) {
+        List<Move> before = moves();
+        moves.clear();
+        learn(heard);
+        return !moves().equals(before);
+    }
+
     /** Takes in the moves that are news, and returns whether any was. */
     public synchronized boolean learn(Collection<Move> heard) {
         boolean changed = false;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.coordinator.raft.Generation;
@@ -19,12 +20,14 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.testing.KnownIssue;
 
 class MovesTest {
     private static final Seats SEATS = Seats.parse("a=a.example:7100,b=b.example:7100,c=c.example:7100");
     private static final Move MOVE = new Move("c", 1, new Endpoint("new.example", 7100), List.of());
 
-    private final Archive archive = Archives.over(new FakeObjectStore());
+    private final FakeObjectStore store = new FakeObjectStore();
+    private final Archive archive = Archives.over(store);
 
     @TempDir
     private Path folder;
@@ -74,6 +77,45 @@ class MovesTest {
         moves.requireKnown();
 
         assertThat(restored.book().moves()).isEmpty();
+    }
+
+    @Test
+    void anOldHostDoesNotPutTheLostSitesMovesBack() throws Exception {
+        MoveRegister known = register("node");
+        known.learn(List.of(MOVE));
+        ArchivedMoves moves = new ArchivedMoves(archive, known);
+
+        assertThat(moves.upload(() -> CompletableFuture.completedFuture(true))).isFalse();
+        assertThat(archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))).isEmpty();
+
+        assertThat(moves.upload(() -> CompletableFuture.completedFuture(false))).isTrue();
+        assertThat(archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))).hasSize(1);
+    }
+
+    @Test
+    void norDoesACopyOfTheArchiveFromBeforeTheRestore() throws IOException {
+        ArchivedMoves lost = new ArchivedMoves(archive, register("lost"));
+        MoveRegister restored = register("restored");
+        ArchivedMoves moves = new ArchivedMoves(archive, restored);
+        lost.store(MOVE);
+        moves.forgetUnknown();
+
+        lost.store(MOVE);
+        new ArchiveRecords(archive, Runnable::run, moves::requireKnown).writeClaim(new Generation(2, 1));
+
+        KnownIssue.shows(() -> assertThat(restored.book().moves()).isEmpty());
+    }
+
+    @Test
+    void aMoveThatTheStoreCannotReadStopsNoFoundingAndNoRestore() throws IOException {
+        ArchivedMoves moves = new ArchivedMoves(archive, register("node"));
+        moves.store(MOVE);
+        archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5)).forEach(object -> store.makeUnreadable(object.key()));
+
+        moves.requireKnown();
+        moves.forgetUnknown();
+
+        assertThat(archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))).isEmpty();
     }
 
     @Test

@@ -390,6 +390,19 @@ class RecoveryTest {
     }
 
     @Test
+    void oneSlowSyncDoesNotLengthenTheWaitForADeadMember() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine restarted = cluster.machines.get(1);
+        cluster.machines.getLast().crash();
+        restarted.syncNanos = millis(5000);
+        restart(restarted, restarted.disk);
+        cluster.run(1000);
+        restarted.syncNanos = millis(1);
+
+        cluster.awaitProgress(5000 + FOUNDING_MILLIS);
+    }
+
+    @Test
     void aRestartWhileAnotherMembersDiskHangsNeedsNoOperator() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         SimulatedMachine restarted = cluster.followers().getLast();

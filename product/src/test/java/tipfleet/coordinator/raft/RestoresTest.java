@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.StartNumbers;
 import tipfleet.testing.KnownIssue;
 
 /** Hosts, disks and replicas of a history that a restore has left. */
@@ -318,6 +319,18 @@ class RestoresTest {
         cluster.run(10_000);
 
         assertThat(old).allMatch(SimulatedMachine::votes);
+    }
+
+    @Test
+    void butARestoredNodeWhoseSeatHasMovedStopsAtOnce() {
+        restoreABackupOnTwo(0);
+        long higher = a.member().startNumbers().of(a.name()) + 1;
+
+        a.member().ownSeatMoved();
+        a.member().learn(StartNumbers.NONE.with(a.name(), higher));
+        cluster.run(10);
+
+        assertThat(a.client().replaced).isTrue();
     }
 
     @Test

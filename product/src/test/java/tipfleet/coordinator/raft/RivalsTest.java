@@ -96,6 +96,27 @@ class RivalsTest {
     }
 
     @Test
+    void aNumberFromAStartUnderAWrongDateStopsNoLaterProcess() {
+        cluster.allowOldDisks();
+        List.of(a, b).forEach(SimulatedMachine::crash);
+        a.calendarOffsetNanos = TimeUnit.HOURS.toNanos(1);
+        a.start();
+        cluster.run(100);
+        cluster.awaitProgress(7500);
+        List.of(a, c).forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        a.disk = new byte[0];
+        a.calendarOffsetNanos = 0;
+        List.of(a, b).forEach(SimulatedMachine::start);
+        cluster.awaitProgress(10_000);
+
+        c.start();
+        cluster.run(10_000);
+
+        assertThat(cluster.machines).allMatch(SimulatedMachine::votes);
+    }
+
+    @Test
     void theProcessThatWasGivenTheSeatOutlivesALaterStartOfTheOldHost() {
         c.holdsMovedSeat = true;
         SimulatedMachine oldHost = cluster.addTwinOf(c);

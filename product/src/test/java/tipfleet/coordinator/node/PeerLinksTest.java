@@ -1,0 +1,231 @@
+package tipfleet.coordinator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Random;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.coordinator.raft.Checkpoint;
+import tipfleet.coordinator.raft.Envelope;
+import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.LogFile;
+import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.coordinator.raft.MemberStatus;
+import tipfleet.coordinator.raft.PeerMessage;
+import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.coordinator.raft.Reach;
+import tipfleet.coordinator.raft.SeededLog;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.runtime.control.Move;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.testing.ReservedPort;
+
+/** Whose moves a node takes. The links are real, and the members only wait. */
+class PeerLinksTest {
+    private static final Chain RESTORED = Chain.EMPTY.restoredBy(7);
+
+    private final EventLoopGroup loops = Transport.eventLoops("test", 1);
+    private final Resources open = new Resources();
+    private final Credentials credentials = Credentials.generate();
+    private final Archive archive = Archives.over(new FakeObjectStore());
+    private final Endpoint a = address();
+    private final Endpoint b = address();
+    private final Seats seats = Seats.parse("a=" + a + ",b=" + b + ",c=" + address());
+    private final Move bMoved = new Move("b", 1, address(), List.of(b));
+    private final Move cMoved = new Move("c", 2, address(), List.of());
+
+    @TempDir
+    private Path folder;
+
+    @AfterEach
+    void stop() {
+        open.close();
+        Transport.stop(loops);
+    }
+
+    @Test
+    void aRestoredNodeTakesNoMovesFromAnOldHostThatDialsIt() throws IOException {
+        Node restored = new Node("a", a, logOf(RESTORED));
+
+        new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved).greet(restored, true);
+
+        assertThat(restored.moves()).isEmpty();
+    }
+
+    @Test
+    void norDoesAnEmptyNodeUnlessThatHostHasALeader() throws IOException {
+        Node empty = new Node("a", a, SeededLog.empty());
+        Node stranger = new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved);
+
+        stranger.greet(empty, false);
+        assertThat(empty.moves()).isEmpty();
+
+        stranger.greet(empty, true);
+        assertThat(empty.moves()).containsExactly(bMoved, cMoved);
+    }
+
+    @Test
+    void aRestoredNodeTakesNoMovesFromAnOldHostThatItDials() throws IOException {
+        Node old = new Node("b", b, logOf(Chain.EMPTY), cMoved);
+        Node restored = new Node("a", a, logOf(RESTORED));
+
+        restored.awaitGreetingOf(old);
+
+        assertThat(restored.moves()).isEmpty();
+    }
+
+    @Test
+    void butItTakesThoseOfANewcomerThatItDials() throws IOException {
+        Node newcomer = new Node("b", b, SeededLog.empty(), cMoved);
+        Node restored = new Node("a", a, logOf(RESTORED));
+
+        restored.awaitGreetingOf(newcomer);
+
+        assertThat(restored.moves()).containsExactly(cMoved);
+    }
+
+    @Test
+    void anOldHostThatTheRestoredFleetDialsForgetsTheLostSitesMoves() throws IOException {
+        new ArchiveRecords(archive, Runnable::run)
+                .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
+                .join();
+        Node old = new Node("a", a, logOf(Chain.EMPTY), bMoved, cMoved);
+
+        new Node("b", b, logOf(RESTORED)).greet(old, true);
+
+        assertThat(old.moves()).isEmpty();
+    }
+
+    @Test
+    void anEmptyNodeFindsAReplacementThatHasNoLeaderByTheArchivesMove() throws IOException {
+        assertFindsTheReplacement(SeededLog.empty());
+    }
+
+    @Test
+    void soDoesANodeWithAnOldLog() throws IOException {
+        assertFindsTheReplacement(logOf(Chain.EMPTY));
+    }
+
+    private void assertFindsTheReplacement(LogFile log) throws IOException {
+        Node behind = new Node("a", a, log);
+        Node replacement = new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved);
+        replacement.archived.store(bMoved);
+
+        eventually().untilAsserted(() -> {
+            replacement.links.send("a", replacement.hello(false));
+            assertThat(behind.moves()).containsExactly(bMoved, cMoved);
+        });
+    }
+
+    private static ConditionFactory eventually() {
+        return await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofMinutes(1));
+    }
+
+    private Endpoint address() {
+        return new Endpoint("127.0.0.1", open.add(new ReservedPort()).number() - Ports.relay(0));
+    }
+
+    private static LogFile logOf(Chain chain) throws IOException {
+        return SeededLog.of(stateOf(chain));
+    }
+
+    private static Bytes stateOf(Chain chain) {
+        return StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()));
+    }
+
+    private final class Node {
+        final MoveRegister register;
+        final ArchivedMoves archived;
+        final PeerLinks links;
+        final RaftMember member;
+
+        Node(String seat, Endpoint address, LogFile log, Move... known) throws IOException {
+            Group group = new Group(seat, List.copyOf(seats.endpoints().keySet()));
+            register = new MoveRegister(folder.resolve(seat), seats);
+            register.learn(List.of(known));
+            archived = open.add(new ArchivedMoves(archive, register));
+            links = new PeerLinks(
+                    Network.loopback(credentials), loops.next(), group, register, archived::learnIfStored);
+            ExecutorThread thread = new ExecutorThread(loops.next());
+            RaftMember.Host host = new RaftMember.Host(
+                    log,
+                    new ArchiveRecords(archive, Runnable::run),
+                    thread,
+                    thread,
+                    (_, _) -> {},
+                    new Random(1),
+                    InstantSource.system(),
+                    links::holdsMovedSeat);
+            Replication.Listener deaf = (Replication.Listener) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {Replication.Listener.class},
+                    (_, method, _) -> method.getName().equals("reach") ? new Reach(0, false) : null);
+            member = new Replication(group, host, deaf).member();
+            links.start(member, address.port(), open);
+        }
+
+        List<Move> moves() {
+            return register.book().moves();
+        }
+
+        /** A greeting has its sender's start numbers, which are taken after its moves. */
+        void awaitGreetingOf(Node other) {
+            eventually()
+                    .until(() -> member.startNumbers().of(other.member.group().self()) > 0);
+        }
+
+        /** Returns once the other, which does not find this node, has answered a hello. */
+        void greet(Node other, boolean hasLeader) {
+            awaitGreetingOf(other);
+            long number = other.member.startNumbers().of("c") + 1;
+            other.member.learn(StartNumbers.NONE.with("c", number));
+            links.send(other.member.group().self(), hello(hasLeader));
+            eventually().until(() -> member.startNumbers().of("c") == number);
+        }
+
+        private Envelope hello(boolean hasLeader) {
+            MemberStatus own = member.status();
+            MemberStatus status = new MemberStatus(
+                    own.role(),
+                    null,
+                    0,
+                    own.end(),
+                    0,
+                    hasLeader,
+                    0,
+                    0,
+                    own.reach(),
+                    List.of(),
+                    0,
+                    null,
+                    null,
+                    false,
+                    false,
+                    false,
+                    own.version());
+            return new Envelope(0, 0, StartNumbers.NONE, null, new PeerMessage.Hello(status));
+        }
+    }
+}
