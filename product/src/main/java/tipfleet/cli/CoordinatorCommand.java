@@ -11,6 +11,7 @@ import tipfleet.protocol.leader.Policy;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.replica.Priorities;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 
@@ -51,6 +52,7 @@ final class CoordinatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        Priorities.lowerCompiler();
         CoordinatorSettings settings =
                 new CoordinatorSettings(node.id(), node.data(), node.port(), coordinators.seats(), policy(), tipLeases);
         Network network = node.network();

@@ -67,6 +67,7 @@ final class Replica implements AutoCloseable {
     private final QueryServer queries;
     private final Standby standby;
     private final ProgressReport report;
+    private final Rehearsal rehearsal;
 
     /** Whether the folder has been found to agree with the fleet's chain. */
     private volatile boolean proved;
@@ -101,6 +102,7 @@ final class Replica implements AutoCloseable {
         HistoryMetrics.register(metrics, store, upkeep, peers);
         ChainFile chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
+        rehearsal = parts.add(new Rehearsal(store));
         report = new ProgressReport(settings.id(), metrics);
 
         ImportStalls stalls = new ImportStalls(settings.drills());
@@ -149,6 +151,7 @@ final class Replica implements AutoCloseable {
         importer.start();
         upkeep.start();
         importing.complete(importer);
+        rehearsal.start();
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
@@ -236,6 +239,7 @@ final class Replica implements AutoCloseable {
     private final class Wiring implements SessionHost.Listener {
         @Override
         public void chainChanged(StampedChain copy) {
+            rehearsal.stop();
             importer.chainChanged(copy);
         }
 
