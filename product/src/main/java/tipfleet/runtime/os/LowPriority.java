@@ -17,6 +17,8 @@ public final class LowPriority {
     private static final MethodHandle SETPRIORITY =
             Libc.function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
+    private static final ScopedValue<Integer> NICE = ScopedValue.newInstance();
+
     private LowPriority() {}
 
     /** Daemon threads at that nice level: 0 is ordinary, and 19 gets about 1.5% of a contended core. */
@@ -24,8 +26,13 @@ public final class LowPriority {
         ThreadFactory plain = Thread.ofPlatform().daemon().name(name + "-", 0).factory();
         return task -> plain.newThread(() -> {
             lower(CALLING_THREAD, nice);
-            task.run();
+            ScopedValue.where(NICE, nice).run(task);
         });
+    }
+
+    /** The nice level that {@link #threads} gave the calling thread, or 0. Any thread that it starts has that level for good. */
+    public static int ofCallingThread() {
+        return NICE.orElse(0);
     }
 
     /** Lowers the threads whose names begin so. It is for the JVM's own, which have no {@link Thread} to run code on. */

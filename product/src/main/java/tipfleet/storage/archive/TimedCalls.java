@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -17,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import tipfleet.runtime.os.LowPriority;
 
 /**
  * Runs a folder's calls on other threads, so that the caller's timeout holds even where the call cannot be stopped, as on
@@ -28,13 +31,11 @@ final class TimedCalls implements AutoCloseable {
     private static final int IDLE_SECONDS = 30;
 
     private final String store;
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            MAX_THREADS,
-            MAX_THREADS,
-            IDLE_SECONDS,
-            SECONDS,
-            new LinkedBlockingQueue<>(MAX_WAITING),
-            Thread.ofPlatform().daemon().name("archive-", 0).factory());
+
+    /** By the callers' nice level. A thread inherits that from the caller that starts it, so a query must not get a merge's. */
+    private final Map<Integer, ThreadPoolExecutor> pools = new HashMap<>();
+
+    private volatile boolean closed;
 
     /** Writes an object to a stream, and says whether there was one. */
     interface Transfer {
@@ -43,16 +44,15 @@ final class TimedCalls implements AutoCloseable {
 
     TimedCalls(String store) {
         this.store = store;
-        threads.allowCoreThreadTimeOut(true);
     }
 
     /** @param action what is being done, as in "read records/x", for the message of a failure */
     <T> T call(String action, Duration timeout, Callable<T> call) throws ArchiveAwayException {
         Future<T> result;
         try {
-            result = threads.submit(call);
+            result = poolFor(LowPriority.ofCallingThread()).submit(call);
         } catch (RejectedExecutionException e) {
-            throw away(action, threads.isShutdown() ? "the node is stopping" : "too many calls wait for it", e);
+            throw away(action, closed ? "the node is stopping" : "too many calls wait for it", e);
         }
         try {
             return result.get(timeout.toNanos(), NANOSECONDS);
@@ -87,8 +87,26 @@ final class TimedCalls implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        threads.shutdownNow();
+    public synchronized void close() {
+        closed = true;
+        pools.values().forEach(ThreadPoolExecutor::shutdownNow);
+    }
+
+    private synchronized ThreadPoolExecutor poolFor(int nice) {
+        if (closed) {
+            throw new RejectedExecutionException();
+        }
+        return pools.computeIfAbsent(nice, _ -> {
+            var pool = new ThreadPoolExecutor(
+                    MAX_THREADS,
+                    MAX_THREADS,
+                    IDLE_SECONDS,
+                    SECONDS,
+                    new LinkedBlockingQueue<>(MAX_WAITING),
+                    Thread.ofPlatform().daemon().name("archive-", 0).factory());
+            pool.allowCoreThreadTimeOut(true);
+            return pool;
+        });
     }
 
     private ArchiveAwayException away(String action, String reason, Exception cause) {
