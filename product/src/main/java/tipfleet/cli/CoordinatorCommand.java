@@ -11,8 +11,8 @@ import tipfleet.protocol.leader.Policy;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
-import tipfleet.serving.replica.Priorities;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.serving.replica.Priorities;
 import tipfleet.storage.archive.Archive;
 
 @Command(name = "coordinator", description = "Run one of the nodes that agree on the tip.")

@@ -54,6 +54,7 @@ final class ClientConnection {
     private final ClientTimeouts timeouts = new ClientTimeouts();
     private final Runnable serveAgain = this::serveAgain;
     private State state = State.OPEN;
+    private boolean isNew = true;
     private boolean serving;
     private boolean serveScheduled;
     private boolean abandoned;
@@ -75,7 +76,8 @@ final class ClientConnection {
 
     void received(ParsedRequest request) {
         if (!requests.isEnding()) {
-            PendingRequest pending = new PendingRequest(this, request, dispatcher.arrivalNanos(channel));
+            PendingRequest pending = new PendingRequest(this, request, dispatcher.arrivalNanos(channel, isNew));
+            isNew = false;
             pending.first = isIdle();
             pending.last |= surplus && !(request.route() instanceof Route.Continue);
             requests.add(pending);

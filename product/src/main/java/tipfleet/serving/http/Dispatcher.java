@@ -198,10 +198,13 @@ final class Dispatcher {
         connection.serve();
     }
 
-    /** When the request that has just been read reached this machine. Only a loop that is idle or behind asks the kernel. */
-    long arrivalNanos(Channel channel) {
+    /**
+     * When the request that has just been read reached this machine. Only a loop that is idle or behind asks the kernel, or any
+     * for a connection's first request, which may have waited for another loop to accept it.
+     */
+    long arrivalNanos(Channel channel, boolean isFirst) {
         long nowNanos = System.nanoTime();
-        return nowNanos - lastRoundBeganNanos < LATELY_NANOS
+        return !isFirst && nowNanos - lastRoundBeganNanos < LATELY_NANOS
                 ? nowNanos
                 : nowNanos
                         - Math.min(

@@ -14,10 +14,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.net.Transport;
@@ -100,7 +100,8 @@ final class Rehearsal implements AutoCloseable {
 
     /** Queries the newest block that the store holds, and returns how many rounds it made. */
     int play(int mostRounds, PrometheusRegistry metrics) throws IOException {
-        for (BlockInfo block : over ? List.<BlockInfo>of() : store.inventory().unsettled().reversed()) {
+        for (BlockInfo block :
+                over ? List.<BlockInfo>of() : store.inventory().unsettled().reversed()) {
             try (Snapshot snapshot = store.pin(block.hash())) {
                 if (snapshot != null) {
                     TipGate gate = new OpenGate(new TipGate.Admitted(new Tip(0, block, -1), snapshot));
