@@ -10,3 +10,6 @@ Found by a model that tested backups.
 A cut file on an rclone path is named by no record, since the record comes last.
 
 **Test.** `BackupCommandIT.filesThatAnInterruptedBackupLeftCutShortAreRepaired`.
+
+**The script that found it was replaced.** It slowed the first backup with rclone's limit, and folders no longer go through rclone. Its copy names both folders as rclone paths for that backup, with a limit of 64 kB/s in place of
+1 MB/s, since there are now 16 processes. It compares sizes only for files that the archive has too, since a copy has spare ones of its own. The restore, the queries and the export are the same.

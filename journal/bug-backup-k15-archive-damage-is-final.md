@@ -15,3 +15,5 @@ A block is not computable from anything else that the fleet holds: runs keep onl
 its faults. What is left is the store's own redundancy, its old versions, a backup, or the publisher's posting the block again. The alarm is what makes those usable in time.
 
 **Tests.** `ArchiveDamageTest.aQueryThatMeetsALostBlockRaisesTheAlarmAtOnce`. `anEvictedBlockOutlastsDamageToItsArchivedFile` shows what stays, and is expected to fail.
+
+**The script that found it was replaced.** It demanded the block's payment and its export. Its copy also passes if a replica has counted the loss in `history_archive_lost_total` within the same 25 s, and is otherwise the same.

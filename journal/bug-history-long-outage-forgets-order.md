@@ -18,3 +18,6 @@ Deleting later pages at a restore turned out to be needless: a page is read only
 **Cost.** One more write after every 64th record, and up to 32 side by side when a leader begins. After 2,048 unwritten entries the tip waits.
 
 **Tests.** `CoordinatorTest.withTheArchiveAwayTheTipWaitsRatherThanForgetAnEntry`, three in `ArchiveRecordsTest`, and `ArchivedLogTest`.
+
+**The script that found it was replaced.** It needed all 2,200 blocks served during the outage. Its copy needs the tip at 2,240 or above then, which is 1,940 of them, and notes the tip that was served. The wiped replicas
+must serve that tip within the same 125 s, and the fleet must then take and serve the rest.

@@ -5,3 +5,6 @@ Read in the code by a model that tested history; no fleet has shown it. A block 
 **Fix.** A transfer gets its timeout once for each whole 16 MiB. So a hung transfer of such an object is also given up later.
 
 **Test.** `ArchivedBlocksTest.aLargeBlockGetsTimeInProportionToItsSize`.
+
+**Three senders on one slow link.** The feed and two replicas may all upload a block that is late, and each then gets a third of the link until its timeout has doubled enough. In one run on 150 kB/s, a block of 6 MB
+that alone takes 40 s reached the archive after 358 s. That is a delay, and it was left.

@@ -7,3 +7,5 @@ Found by a model that followed up leads in the archive's code.
 **Cause and fix.** As in [the deleted catalogs](bug-backup-restore-deletes-live-catalogs.md): the check was against the record, and came before the replicas were asked. It is now against the seed.
 
 **Test.** `RestoreIT.catalogsThatAreLaterThanTheRecordsStayIfTheReplicasKnowTheirBlocks`, which keeps only the newest catalog.
+
+**The script that found it was replaced.** It waited 30 s for the collector to leave eight catalogs, and the collector now keeps them for its grace. Its copy deletes all but the newest eight itself, and is otherwise the same.
