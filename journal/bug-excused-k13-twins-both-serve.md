@@ -14,3 +14,6 @@ clocks, and stops all reads whenever the archive is away. A second live process 
 **Tests.** `LostQuorumIT.aSeatIsMovedWithoutAQuorumOnlyByForce` and `RivalsTest.oldHostsThatFoundAGenerationAndVanishCostNoRecordedCommit`.
 
 What stays is shown by `RecoveryLimitsTest.theFarSideStopsWhenALiveNodeIsReplacedByForce`, which is expected to fail.
+
+**The finder's script** now passes because `members replace` refuses. Its copy adds `--force`, and fails if the near side does not then serve. It still fails if a tip is lost, but counts older answers as a failure only
+when the old process is dead, since they are the known cost of a wrong `--force`. A second copy posts to the far side, as the script's `--far-publisher` does. Neither lost a tip, and the first saw five older answers.

@@ -37,3 +37,5 @@ Generation numbers have nine digits.
 **What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip can be lost. Moves prevent that, and so do the ids of restores.
 
 **Tests.** `RivalsTest`, `RandomRivalsTest`, which also plants both mistakes, `MovesTest`, `ArchiveRecordsTest.aLeaderLearnsOfAHigherClaimWithItsRecord`, and `ModelCheckTest.generationsThatRunSideBySideAndRestores`.
+
+**The finder's script** replaces two dead nodes of three, which now needs `--force`. Its copy adds that option to `members replace`, and differs in nothing else. The tip was block 8 before the restart and after it.

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a leader or a founder cannot use the archive, finds out whether this member could. It does what a founder does, with
+ * While a leader or a founder cannot use the archive, or only slowly, finds out whether this member could. It does what a founder does, with
  * a claim of number 0, which outbids nobody. Owned by the log's thread.
  */
 final class ArchiveProbe {
@@ -20,6 +20,8 @@ final class ArchiveProbe {
     private boolean busy;
     private boolean tried;
     private boolean succeeded;
+    private long begunNanos;
+    private long tookNanos;
     private long nextAtNanos = Long.MIN_VALUE;
 
     ArchiveProbe(MemberContext member) {
@@ -31,13 +33,14 @@ final class ArchiveProbe {
         if (busy || member.nanos() < nextAtNanos) {
             return;
         }
-        if (member.peers().recent(member.nanos()).values().stream().allMatch(peer -> peer.archiveTrouble() == null)) {
+        if (member.peers().recent(member.nanos()).values().stream().noneMatch(MemberStatus::hasArchiveTrouble)) {
             tried = false;
             succeeded = false;
             record = null;
             return;
         }
         busy = true;
+        begunNanos = member.nanos();
         ArchiveCall.then(
                 member.host().archive().newestSoundRecord(),
                 member.host().logThread(),
@@ -69,6 +72,10 @@ final class ArchiveProbe {
         return succeeded;
     }
 
+    boolean wasQuick() {
+        return succeeded && tookNanos <= StateRecorder.SLOW_NANOS / 2;
+    }
+
     /** Whether a try has ended since a peer began to have trouble. */
     boolean hasTried() {
         return tried;
@@ -87,6 +94,7 @@ final class ArchiveProbe {
         busy = false;
         tried = true;
         succeeded = well;
+        tookNanos = member.nanos() - begunNanos;
         nextAtNanos = member.nanos() + INTERVAL_NANOS;
     }
 }

@@ -132,6 +132,10 @@ final class Consensus implements Transport, StateMachine {
         return records == null ? null : records.trouble();
     }
 
+    boolean recordsSlowly() {
+        return records != null && records.isSlow();
+    }
+
     /** Safe for any thread. It has risen before any vote in a later term is sent. */
     int term() {
         return node.getTerm().getTerm();

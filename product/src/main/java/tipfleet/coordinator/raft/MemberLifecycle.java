@@ -110,7 +110,7 @@ final class MemberLifecycle {
             }
         });
         if (status.role() == Role.LEADER) {
-            archiveProbe.led(status.archiveTrouble() != null);
+            archiveProbe.led(status.hasArchiveTrouble());
         }
         archiveProbe.tick(log.position());
         obstacle = recovery == null ? null : recovery.obstacle();
@@ -357,6 +357,8 @@ final class MemberLifecycle {
                 archiveProbe.succeeded(),
                 !archiveProbe.hasTried(),
                 archiveProbe.failedToRecord(),
+                running != null && running.recordsSlowly(),
+                archiveProbe.wasQuick(),
                 Release.VERSION);
     }
 

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param archiveTrouble why it could not write its last record as leader, or use the archive in its last founding
  * @param reachesArchive it has just used the archive, which it tries only while a peer has trouble with it
  * @param owesArchiveTry no such try has ended yet. Nodes of 0.5.0 make none, and give false
- * @param failedToRecord its own last record failed, not long ago. The archive may take the tiny object of a try, and no record
+ * @param failedToRecord its own last record failed or was slow, not long ago. The archive may take the tiny object of a try, and no record
+ * @param recordsSlowly it leads, and its records are stored but take long
+ * @param archiveIsQuick its last try, which is longer than a record, succeeded in half of that time
  * @param version its release
  */
 public record MemberStatus(
@@ -39,6 +41,8 @@ public record MemberStatus(
         boolean reachesArchive,
         boolean owesArchiveTry,
         boolean failedToRecord,
+        boolean recordsSlowly,
+        boolean archiveIsQuick,
         String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */
@@ -53,6 +57,11 @@ public record MemberStatus(
         public boolean votes() {
             return this == FOLLOWER || this == LEADER;
         }
+    }
+
+    /** Whether its peers should try the archive. */
+    boolean hasArchiveTrouble() {
+        return archiveTrouble != null || recordsSlowly;
     }
 
     /** Returns 0 unless it runs. */

@@ -26,6 +26,9 @@ final class StateRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
+    /** With a node down, a block may wait for two records. */
+    static final long SLOW_NANOS = MILLISECONDS.toNanos(1000);
+
     /** Ends the generation, and founds the next. */
     interface Successor {
         void foundAbove(int number, String reason);
@@ -40,6 +43,8 @@ final class StateRecorder {
     private final Successor successor;
     private long wanted;
     private long written;
+    private long begunNanos;
+    private int slowInARow;
     private boolean checked;
     private boolean busy;
     private boolean stopped;
@@ -76,11 +81,21 @@ final class StateRecorder {
         return trouble;
     }
 
+    /** Whether the last two records were slow, counting one that is under way. */
+    boolean isSlow() {
+        return slowInARow + (busy && hasTakenLong() ? 1 : 0) >= 2;
+    }
+
+    private boolean hasTakenLong() {
+        return member.nanos() - begunNanos > SLOW_NANOS;
+    }
+
     private void writeNewest() {
         if (busy || stopped || written == wanted) {
             return;
         }
         busy = true;
+        begunNanos = member.nanos();
         if (checked) {
             record();
         } else {
@@ -144,6 +159,7 @@ final class StateRecorder {
             trouble = null;
         }
         written = number;
+        slowInARow = hasTakenLong() ? slowInARow + 1 : 0;
         if (!stopped) {
             onWritten.accept(number);
         }

@@ -46,8 +46,8 @@ final class TransferPolicy {
         Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
         // A follower that hears no leader names an old tip, so a front that reaches it and one other proves nothing.
         Predicate<MemberStatus> outlinks = peer -> peer.linkedPeers() > own.linkedPeers() && reachesEnough(peer, own);
-        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null
-                && peer.reachesArchive()
+        Predicate<MemberStatus> couldRecord = peer -> own.hasArchiveTrouble()
+                && (own.archiveTrouble() != null ? peer.reachesArchive() : peer.archiveIsQuick())
                 && !peer.failedToRecord()
                 && reachesEnough(peer, own);
         // In a storm of joins the leader, being the busiest, takes its links last.
@@ -68,7 +68,7 @@ final class TransferPolicy {
         }
         return peer -> own.syncNanos() > SLOW_SYNC_NANOS
                 && peer.slowestSyncNanos() <= own.syncNanos() / QUICKER_BY
-                && (!peer.failedToRecord() || own.archiveTrouble() != null)
+                && (!peer.failedToRecord() || own.hasArchiveTrouble())
                 && reachesEnough(peer, own);
     }
 

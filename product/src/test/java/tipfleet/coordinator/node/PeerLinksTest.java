@@ -224,6 +224,8 @@ class PeerLinksTest {
                     false,
                     false,
                     false,
+                    false,
+                    false,
                     own.version());
             return new Envelope(0, 0, StartNumbers.NONE, null, new PeerMessage.Hello(status));
         }

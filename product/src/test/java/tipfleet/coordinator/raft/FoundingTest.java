@@ -189,17 +189,43 @@ class FoundingTest {
         SimulatedMachine cutOff = cluster.followers().getFirst();
         cutOff.crash();
         cutOff.loseTheArchive();
-        cutOff.start();
-        for (int turn = 0; turn < 20 && !cutOff.client().leads(); turn++) {
-            cluster.run(1000);
-            cluster.leader().pause(SimulatedCluster.millis(600));
-            cluster.run(800);
-        }
-        assertThat(cutOff.client().leads()).isTrue();
+        startAndElect(cutOff);
 
         cluster.run(3000);
 
         assertThat(cluster.leader()).isNotEqualTo(cutOff);
+    }
+
+    @Test
+    void soDoesOneThatAloneRecordsSlowly() {
+        SimulatedMachine far = cluster.followers().getFirst();
+        far.crash();
+        SimulatedArchive path = far.ownArchive();
+        startAndElect(far);
+
+        path.shortestCallNanos = SimulatedCluster.millis(4000);
+        cluster.run(8000);
+
+        assertThat(cluster.leader()).isNotEqualTo(far);
+    }
+
+    @Test
+    void butNotIfTheArchiveIsSlowForAll() {
+        cluster.archive.shortestCallNanos = SimulatedCluster.millis(1500);
+
+        cluster.run(30_000);
+
+        assertThat(cluster.history.termsLed).hasSize(1);
+    }
+
+    private void startAndElect(SimulatedMachine machine) {
+        machine.start();
+        for (int turn = 0; turn < 20 && !machine.client().leads(); turn++) {
+            cluster.run(1000);
+            cluster.leader().pause(SimulatedCluster.millis(600));
+            cluster.run(800);
+        }
+        assertThat(machine.client().leads()).isTrue();
     }
 
     @Test

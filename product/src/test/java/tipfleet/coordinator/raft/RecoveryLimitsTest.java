@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tipfleet.testing.KnownIssue;
 
-/** What no rule of recovery can give. The journal has the argument for each. */
+/** What recovery does not give. The journal has the argument for each. */
 class RecoveryLimitsTest {
     private final SimulatedCluster cluster = SimulatedCluster.started(3, 1);
 
@@ -97,6 +97,39 @@ class RecoveryLimitsTest {
         cluster.run(60_000);
 
         KnownIssue.shows(() -> assertThat(cluster.findLeader()).isPresent());
+    }
+
+    /** A call here stands for three requests of 0.4 s. With a node down, the next tip needs the new leader's first record and its own. */
+    @Test
+    void onASlowArchiveTheNextTipIsRecordedWithin3SecondsOfTheLeadersDeath() {
+        cluster.archive.shortestCallNanos = SimulatedCluster.millis(1200);
+        cluster.run(3000);
+        cluster.kill(cluster.leader());
+        long before = cluster.history.newCommand();
+
+        long millis = cluster.await("a record", 10_000, () -> recorded() > before);
+        long first = recorded();
+        long both = millis + cluster.await("the next", 10_000, () -> recorded() > first);
+
+        KnownIssue.shows(() -> assertThat(both).isLessThan(3000));
+    }
+
+    /** A call here stands for three or four requests of 1.2 s. */
+    @Test
+    void onAVerySlowArchiveTwoNodesRecordWithin30SecondsOfARestart() {
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        long before = cluster.history.newCommand();
+        cluster.archive.shortestCallNanos = SimulatedCluster.millis(4200);
+        cluster.machines.subList(0, 2).forEach(SimulatedMachine::start);
+
+        long millis = cluster.await("a record", 60_000, () -> recorded() > before);
+
+        KnownIssue.shows(() -> assertThat(millis).isLessThan(30_000));
+    }
+
+    private long recorded() {
+        return CheckingListener.number(cluster.archive.newest().state());
     }
 
     @Test

@@ -80,10 +80,15 @@ final class SimulatedMachine {
 
     /** From its next start on. The other machines still reach it. */
     void loseTheArchive() {
-        SimulatedArchive unreachable =
+        ownArchive().away = true;
+    }
+
+    /** Stands for its own path to the archive, from its next start on. */
+    SimulatedArchive ownArchive() {
+        SimulatedArchive own =
                 new SimulatedArchive((task, delay) -> timeline.at(timeline.now() + delay, task), cluster.random);
-        unreachable.away = true;
-        archive = unreachable;
+        archive = own;
+        return own;
     }
 
     void crash() {
