@@ -12,4 +12,7 @@ whose head is below all recent blocks is compared with the fleet's block at that
 
 A node at an ancestor of the head has [an entry of its own](bug-ethereum-rollback-looks-like-lag.md).
 
+**The tester's script** demanded that the fleet be back on the first branch within 15 s, which no fix may do. Its replacement demands instead that `Ledger-Lost` is set and the follower unready within
+those 15 s, that both last for 8 s with the tip unmoved, and that the branch's next block is followed and ends both. The low fork and the control are the same. It fails on 0.5.0.
+
 **Tests.** `FleetTreeTest`, and `FollowerFailoverIT.whileTheNodeIsBackOnABranchThatWasLeftAnswersSaySoAndTheFollowerIsUnready`.

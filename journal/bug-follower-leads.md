@@ -16,5 +16,7 @@ the transaction. One that only adds a `status` used to stop it, and no longer do
 
 **A missing method** was known only by the code -32601. EIP-1474's -32004 and the words that providers use now count too.
 
+**Blob fees and a start from a genesis file** had never been run. Both [were right](second-clients.md).
+
 **Tests.** `BranchReaderTest.aReceiptsBlobGasFollowsFromItsTransactionWhateverTheNodeSays` and `anOldReceiptOfMainnetWithoutItsRootGivesNoBlock`; `L1AttributesTest`; `NodeClientTest`;
 `LyingNodeIT.anAuthorizationThatIsNotUsedCostsOneMoreQuestion` and `onTheOpStackTwoClientsGiveOneBlock`.

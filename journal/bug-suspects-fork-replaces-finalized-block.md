@@ -16,5 +16,8 @@ below the tip, so a ledger that finalizes each block at once would still lose it
 
 **Cost.** The refusal raises `Ledger-Lost` until the next block, as any fork that is too deep does.
 
+**The tester's script** would now pass merely because its wallet stops at `Ledger-Lost`. In its replacement the wallet connects again and goes on. It also demands that the rival gets 409
+`fork_too_deep`, that the payment still gets 200, and that all 13 finalized deposits are served and credited exactly once. It fails on 0.5.0.
+
 **Tests.** `PostHistoryTest.noForkReplacesAFinalizedBlockEvenIfItWasStagedBefore` and
 `aLogOfTheLastReleaseKeepsItsForksAndItsMarks`; `PostCommandsTest.aNodeOfTheLastReleaseAlsoRefusesAForkOfAFinalizedBlock`.
