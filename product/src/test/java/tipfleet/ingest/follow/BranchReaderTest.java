@@ -285,8 +285,14 @@ class BranchReaderTest {
     @CsvSource({"560048, false", "1337, false", "100, false", "100, true"})
     void aChangeThatNoTraceShowsIsNotPassedOverForLackOfProofs(long chainId, boolean trustTraces) throws Exception {
         balances.put(7, ETHER);
+        ObjectNode parent = header("'number':'0x8','miner':'@4'");
+        seal(parent);
+        block.set("parentHash", parent.get("hash"));
         Hash hash = seal();
         server.script = (method, params) -> {
+            if (method.equals("eth_getBlockByHash") && params.get(0).equals(parent.get("hash"))) {
+                return parent;
+            }
             if (method.equals("eth_getProof")) {
                 throw new ScriptedServer.RpcError(-32602, "distance to target block exceeds maximum proof window");
             }
