@@ -21,6 +21,7 @@ public final class SnapshotBackend implements Backend {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int CALLS_PER_LOOK = 4;
+    private static final int STEPS_PER_PAYMENT = 32;
 
     /** While calls are queueing, one that has waited this long is refused, so that the queue ends well within P3's 2 s. */
     private static final long LATEST_START_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -40,6 +41,7 @@ public final class SnapshotBackend implements Backend {
     private final LoadShedder shedder;
     private final Deque<Batch> decided = new ArrayDeque<>();
     private int nextCall;
+    private int unpaidSteps;
     private List<Waiting> unasked = new ArrayList<>();
 
     SnapshotBackend(SnapshotSource source, EventLoop loop, Duration queueDelay) {
@@ -75,6 +77,7 @@ public final class SnapshotBackend implements Backend {
 
     @Override
     public void answer(Call call, Recipient recipient) {
+        giveWayToImports();
         if (unasked.isEmpty()) {
             loop.execute(this::askGate);
         }
@@ -83,6 +86,7 @@ public final class SnapshotBackend implements Backend {
 
     /** Answers from the block that a gateway has named. That is no proof of the tip, so only a gateway may call it. */
     public void answerAt(long epoch, Hash block, Call call, Recipient recipient) {
+        giveWayToImports();
         try (Admitted admitted = gate.tryAdmit(epoch, block)) {
             if (admitted != null) {
                 answers.answer(call, admitted, recipient, System.nanoTime());
@@ -140,6 +144,7 @@ public final class SnapshotBackend implements Backend {
                 Loops.afterNextPoll(loop, () -> answerForASlice(true));
                 return;
             }
+            giveWayToImports();
             Batch batch = decided.element();
             try {
                 answer(batch, nextCall, behind);
@@ -167,6 +172,14 @@ public final class SnapshotBackend implements Backend {
             waiting.recipient().refused(refused);
         } else if (waiting.recipient().isWaiting()) {
             answers.answer(waiting.call(), (Admitted) decision, waiting.recipient(), waiting.sinceNanos());
+        }
+    }
+
+    /** A saturated loop's round lasts a tenth of a second or more. Paying only between rounds would use up half of the leader's grace. */
+    private void giveWayToImports() {
+        if (++unpaidSteps == STEPS_PER_PAYMENT) {
+            unpaidSteps = 0;
+            source.importsFirst.pay();
         }
     }
 

@@ -40,17 +40,22 @@ public final class SnapshotSource {
     /** Each may hold the largest answer. */
     final Workers costly = Workers.threads(2, LowPriority.threads("costly", COSTLY_NICE));
 
-    final CostlyPace costlyPace = new CostlyPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    final CostlyPace costlyPace;
     final AtomicInteger hungReads = new AtomicInteger();
 
     private final Duration queueDelay;
     private final Map<EventLoop, SnapshotBackend> backends = new ConcurrentHashMap<>();
 
-    public final ImportsFirst importsFirst =
-            new ImportsFirst(Runtime.getRuntime().availableProcessors(), backends.keySet());
+    public final ImportsFirst importsFirst;
 
     /** @param queueDelay how long requests may keep queueing for the processor before the excess is refused */
     public SnapshotSource(TipGate gate, RpcHandler rpc, DiskWatch disk, QueryMetrics metrics, Duration queueDelay) {
+        this(gate, rpc, disk, metrics, queueDelay, Runtime.getRuntime().availableProcessors());
+    }
+
+    SnapshotSource(TipGate gate, RpcHandler rpc, DiskWatch disk, QueryMetrics metrics, Duration queueDelay, int cores) {
+        costlyPace = new CostlyPace(cores, System.nanoTime());
+        importsFirst = new ImportsFirst(cores, backends.keySet());
         this.gate = gate;
         this.rpc = rpc;
         this.disk = disk;

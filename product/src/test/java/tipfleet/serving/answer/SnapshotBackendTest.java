@@ -1,0 +1,95 @@
+package tipfleet.serving.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Transport;
+import tipfleet.serving.admission.DiskWatch;
+import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.store.DamagedDataException;
+
+class SnapshotBackendTest {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final long LONGEST_ROUND_NANOS = Duration.ofSeconds(20).toNanos();
+
+    @Test
+    void aLoopGivesWayToALateImportInTheMiddleOfALongRound() throws Exception {
+        EventLoopGroup loops = Transport.eventLoops("saturated", 1);
+        var metrics = new QueryMetrics(new PrometheusRegistry());
+        var source = new SnapshotSource(new Closed(), new JsonRpc(), new DiskWatch(() -> 0), metrics, Duration.ZERO, 1);
+        SnapshotBackend backend = source.backendOf(loops.next());
+        try {
+            boolean slept = loops.submit(() -> {
+                        source.importsFirst.setLacking(Lack.BRANCH, true);
+                        return sleepsInOneRound(backend);
+                    })
+                    .get();
+
+            assertThat(slept).isTrue();
+        } finally {
+            source.importsFirst.setLacking(Lack.BRANCH, false);
+            Transport.stop(loops);
+        }
+    }
+
+    private static boolean sleepsInOneRound(SnapshotBackend backend) {
+        long sleeps = sleeps();
+        long startNanos = System.nanoTime();
+        while (sleeps() == sleeps && System.nanoTime() - startNanos < LONGEST_ROUND_NANOS) {
+            backend.answerAt(1, new Hash(1, 1, 1, 1), Call.rpc(new byte[0]), new Ignoring());
+        }
+        return sleeps() > sleeps;
+    }
+
+    private static long sleeps() {
+        return THREADS.getThreadInfo(Thread.currentThread().threadId()).getWaitedCount();
+    }
+
+    /** It never decides, so that no call leaves a task on the loop. */
+    private static final class Closed implements TipGate {
+        @Override
+        public void admit(Consumer<Admission> callback) {}
+
+        @Override
+        public void admit(long epoch, Hash block, Consumer<Admission> callback) {}
+
+        @Override
+        public boolean ready() {
+            return false;
+        }
+
+        @Override
+        public void damaged(DamagedDataException cause) {}
+    }
+
+    private static final class Ignoring implements Recipient {
+        @Override
+        public InetAddress client() {
+            return InetAddress.getLoopbackAddress();
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return true;
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {}
+
+        @Override
+        public void refused(Refused refused) {}
+    }
+}
