@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -290,8 +291,7 @@ class LyingNodeIT {
         anvil.send(Map.of("data", "0x" + Evm.LOG_A_MEBIBYTE.repeat(8), "gas", Quantity.format(80_000_000)));
         anvil.mine();
 
-        Throwable stop = await().atMost(Child.PATIENCE)
-                .until(() -> catchThrowable(this::readHead), thrown -> !(thrown instanceof NodeBusyException));
+        Throwable stop = catchThrowable(() -> untilAnswered(this::readHead));
 
         assertThat(stop).hasMessageContainingAll("cannot store block 1:", "logs", "16777216 bytes");
         KnownIssue.shows(() -> assertThat(stop).isNull());
@@ -691,9 +691,13 @@ class LyingNodeIT {
 
     /** As the follower does, round after round, with a node that is slow. */
     private Block readUntilAnswered(BranchReader reader) {
+        return untilAnswered(() -> reader.read(Hash.parse(anvil.headHash())));
+    }
+
+    private static Block untilAnswered(Callable<Block> read) {
         return await().atMost(Child.PATIENCE)
                 .ignoreException(NodeBusyException.class)
-                .until(() -> reader.read(Hash.parse(anvil.headHash())), Objects::nonNull);
+                .until(read, Objects::nonNull);
     }
 
     private void delegate() {
