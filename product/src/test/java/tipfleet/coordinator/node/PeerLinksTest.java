@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +83,7 @@ class PeerLinksTest {
         stranger.greet(empty, false);
         assertThat(empty.moves()).isEmpty();
 
-        stranger.greet(empty, true);
+        stranger.greetUntil(empty, true, () -> !empty.moves().isEmpty());
         assertThat(empty.moves()).containsExactly(bMoved, cMoved);
     }
 
@@ -113,7 +114,8 @@ class PeerLinksTest {
                 .join();
         Node old = new Node("a", a, logOf(Chain.EMPTY), bMoved, cMoved);
 
-        new Node("b", b, logOf(RESTORED)).greet(old, true);
+        new Node("b", b, logOf(RESTORED))
+                .greetUntil(old, true, () -> old.moves().size() < 2);
 
         assertThat(old.moves()).isEmpty();
     }
@@ -133,10 +135,9 @@ class PeerLinksTest {
         Node replacement = new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved);
         replacement.archived.store(bMoved);
 
-        eventually().untilAsserted(() -> {
-            replacement.links.send("a", replacement.hello(false));
-            assertThat(behind.moves()).containsExactly(bMoved, cMoved);
-        });
+        replacement.greetUntil(behind, false, () -> behind.moves().size() == 2);
+
+        assertThat(behind.moves()).containsExactly(bMoved, cMoved);
     }
 
     private static ConditionFactory eventually() {
@@ -201,8 +202,15 @@ class PeerLinksTest {
             awaitGreetingOf(other);
             long number = other.member.startNumbers().of("c") + 1;
             other.member.learn(StartNumbers.NONE.with("c", number));
-            links.send(other.member.group().self(), hello(hasLeader));
-            eventually().until(() -> member.startNumbers().of("c") == number);
+            greetUntil(other, hasLeader, () -> member.startNumbers().of("c") == number);
+        }
+
+        /** A link may close and open again, and lose a hello. */
+        void greetUntil(Node other, boolean hasLeader, BooleanSupplier done) {
+            eventually().until(() -> {
+                links.send(other.member.group().self(), hello(hasLeader));
+                return done.getAsBoolean();
+            });
         }
 
         private Envelope hello(boolean hasLeader) {
