@@ -21,8 +21,11 @@ These are single runs, on seven cores of a busy machine. Requests beyond the cor
 
 **Cost.** A replica whose queries need over 40% of its core queues them during a fork, and one that needs over 15% does so while the tip waits for it. In the runs at 12,000 a second, that could not be told from the noise.
 
-**What stays.** With only the quick compiler, as the tests run, the same replica was benched three times in 60 s at 25,000 a second, for up to 0.4 s each. It was 0.2 to 0.4 s late with ordinary blocks.
-`StarvedFrontIT` showed it too, whether or not other processes could use the core. A loop pays only between its rounds, which are then long, so paying within a round is the next thing to try. That cause is a guess.
+**A second cause.** With only the quick compiler, as the tests run, the same replica was still benched four times in 60 s at 25,000 a second, which is nearly three times its capacity. It was 10 to 140 ms too late.
+`perf` on its core showed that queries gave way only 0.2 s after the others held the block. A loop paid only between its rounds, and its first payment just starts the count. It now pays within a round too, and one such run had no benching.
+
+**What stays.** `StarvedFrontIT`, whose other nodes may use that core too, still saw it benched in its one run. A block costs the relay's thread about 0.2 s there, and it gets a sixth of the core until the leader has chosen.
+Settling can then take a third of what queries give up. Giving way whenever a block is arriving at an overloaded replica is the next thing to try. In the traced run each benching ended by itself within 0.15 s.
 While a staged block that cannot be fetched has been missing for over 30 s, later forks get only the other two limits.
 
-**Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and as a known issue, with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.
+**Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `SnapshotBackendTest`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and as a known issue, with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.

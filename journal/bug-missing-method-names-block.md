@@ -10,4 +10,7 @@ result under the same name.
 **What remains.** A batch that mixes them with other calls keeps its name, since the other results need it and a gateway proves them by
 it. Those results are the same everywhere, and only the pinned calls' replies differ.
 
+Two fixes were weighed and not built. Dropping the name would leave ledger data that names no block, which breaks P1's other half. Failing the whole batch would fail
+the balance calls that a client library happens to batch with an `eth_call`.
+
 **Test.** `EnvelopeTest.theLackOfAMethodThatAnUpstreamNodeAnswersAtTheTipNamesNoBlock`. `norDoesABatchNameABlockBesideThatLack` shows what remains, and is expected to fail.

@@ -14,6 +14,9 @@ So the late refusals were reproduced, and the failures were not: the 878 request
 **Cause, as far as measured.** During the return the cores were full, and a query thread waited ten times as long as it ran. The load client asks again whenever an attempt takes 100 ms, so the fleet
 gave up to 3,600 answers a second to 1,000 requests. At 400 the survivors had no idle time either, and that client [held its own requests back for seconds after each refusal](bug-cold-start-refuses-late.md) of its one gateway.
 
-**Why it stays.** No fault of the fleet's own was found beside [the late imports](bug-busy-replica-is-benched.md), which are fixed. The run of 400 could not be repeated, so what the two fixes change there is not known.
+**Since the fixes for [cold starts](bug-cold-start-refuses-late.md) and [late imports](bug-busy-replica-is-benched.md).** Ten replicas on five cores again lost six for 25 s. Then one was wiped, and one killed. Every promise was kept,
+no request failed, and the slowest refusal took 0.7 s. The test below did not show the issue either. That is one run of each, with small blocks and little evicted history.
+
+**Why it stays.** The run of 400 could not be repeated, so what the fixes change there is not known. Its survivors lost most of their core to packets and the hypervisor, which one machine does not imitate.
 
 **Test.** `StarvedFrontIT.mostReplicasReturningAtOnceOnFewCoresBreakNoPromise`, as a known issue. It runs only with `-Doverload=true`.
