@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
 
 /**
  * Everything that any member has applied, and the first broken rule. MicroRaft would swallow a thrown one.
@@ -53,8 +55,19 @@ final class CommitHistory {
                 newCommand(),
                 lineage.contains(generation)
                         ? lineage
-                        : Stream.concat(lineage.stream(), Stream.of(generation)).toList());
+                        : remembered(Stream.concat(lineage.stream(), Stream.of(generation))
+                                .toList()));
         return lastCommand;
+    }
+
+    /** The last of these generations, as many as a real chain keeps. */
+    private static List<Integer> remembered(List<Integer> generations) {
+        Chain chain = Chain.EMPTY;
+        for (int count = 1; count < generations.size(); count++) {
+            chain = chain.inGeneration(count);
+        }
+        int kept = GenerationStart.lastGenerations(chain).size();
+        return generations.subList(generations.size() - kept, generations.size());
     }
 
     List<Integer> lineage(long state) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.Terms;
 import tipfleet.testing.KnownIssue;
 
 /** Hosts, disks and replicas of a history that a restore has left. */
@@ -263,6 +264,73 @@ class RestoresTest {
     }
 
     @Test
+    void aLostHistoryOf64FoundingsStillStopsIt() {
+        goBackWithTheArchive(-1, 64);
+
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+
+        assertTheyStopAndSayWhy(old, "One is in the log of c2");
+    }
+
+    @Test
+    void theDiskOfALostHistoryOfOver64FoundingsErasesNoCommit() {
+        goBackWithTheArchive(-1, 65);
+        long served = a.client().state;
+        assertKeptThroughARestartOf(List.of(a, b));
+
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.run(8000);
+
+        KnownIssue.shows(() -> assertNoLeaderLacks(served));
+    }
+
+    /** The later generation records nothing, so only the disk has its history. */
+    @Test
+    void aLaterDiskErasesNoCommitOfAGenerationFoundedWithoutTheArchiveUnderADateThatIsBehind() {
+        cluster.allowOldDisks();
+        cluster.history.hasRivals = true;
+        cluster.history.owesNothing = true;
+        List<byte[]> disks = old.stream().map(machine -> machine.disk).toList();
+        cluster.archive.refusesRecords = true;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(machine -> machine.calendarOffsetNanos = TimeUnit.HOURS.toNanos(7));
+        old.forEach(SimulatedMachine::start);
+        cluster.awaitProgress(7500);
+        cluster.run(500);
+        int later = Terms.generation(cluster.leader().client().leadingTerm());
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        byte[] laterDisk = c.disk;
+
+        cluster.archive.away = true;
+        cluster.archive.refusesRecords = false;
+        old.forEach(machine -> machine.disk = disks.get(old.indexOf(machine)));
+        old.forEach(machine -> machine.calendarOffsetNanos = TimeUnit.DAYS.toNanos(-1));
+        old.forEach(SimulatedMachine::start);
+        cluster.awaitProgress(15_000);
+        long served = cluster.leader().client().state;
+        int live = Terms.generation(cluster.leader().client().leadingTerm());
+        assertThat(live).isLessThan(later);
+        cluster.run(1000);
+        assertThat(old).allMatch(machine -> cluster.history.contains(machine.client().state, served));
+        cluster.archive.away = false;
+        cluster.await(
+                "its claim and record are stored",
+                1000,
+                () -> cluster.archive.newestPosition().generation() == live);
+
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        c.disk = laterDisk;
+        old.forEach(SimulatedMachine::start);
+        cluster.run(8000);
+
+        KnownIssue.shows(() -> assertNoLeaderLacks(served));
+    }
+
+    @Test
     void underRightDatesTheLostDiskStopsNothing() {
         goBackWithTheArchive(0);
 
@@ -369,11 +437,15 @@ class RestoresTest {
         return rivals;
     }
 
-    /** Two nodes found by themselves, on an old disk and an empty one. Returns the chain that a replica had before. */
     private ReplicaChain goBackWithTheArchive(long dateErrorDays) {
+        return goBackWithTheArchive(dateErrorDays, 3);
+    }
+
+    /** Two nodes found by themselves, on an old disk and an empty one. Returns the chain that a replica had before. */
+    private ReplicaChain goBackWithTheArchive(long dateErrorDays, int lostFoundings) {
         byte[] snapshot = a.disk;
         cluster.history.owesNothing = true;
-        ReplicaChain lost = loseAHistory(dateErrorDays != 0);
+        ReplicaChain lost = loseAHistory(dateErrorDays != 0, lostFoundings);
         a.disk = snapshot;
         b.disk = new byte[0];
         for (SimulatedMachine machine : List.of(a, b)) {
@@ -400,6 +472,14 @@ class RestoresTest {
                         assertThat(machine.member().obstacle().orElseThrow()).contains("two histories", detail));
     }
 
+    /** A fleet that stops for an operator has no leader, and has lost nothing. */
+    private void assertNoLeaderLacks(long served) {
+        cluster.findLeader()
+                .ifPresent(leader -> assertThat(cluster.history.contains(leader.client().state, served))
+                        .as("the leader has the served commit")
+                        .isTrue());
+    }
+
     private void assertProgressFrom(long committed) {
         cluster.run(100);
         cluster.awaitProgress(10_000);
@@ -420,18 +500,18 @@ class RestoresTest {
 
     /** The third host stays down with its disk. Returns the chain that a replica had last. */
     private ReplicaChain restoreABackupOnTwo(long dateErrorDays) {
-        ReplicaChain chain = loseAHistory(dateErrorDays != 0);
+        ReplicaChain chain = loseAHistory(dateErrorDays != 0, 3);
         restore(List.of(a, b), dateErrorDays);
         return chain;
     }
 
-    /** Founds three generations, stops every host, and puts back a copy of the archive from before. */
-    private ReplicaChain loseAHistory(boolean datesJump) {
+    /** Founds so many generations, stops every host, and puts back a copy of the archive from before. */
+    private ReplicaChain loseAHistory(boolean datesJump, int foundings) {
         cluster.allowOldDisks();
         cluster.history.hasRivals = datesJump;
         Runnable putArchiveBack = cluster.archive.backUp();
         cluster.run(100);
-        for (int founding = 0; founding < 3; founding++) {
+        for (int founding = 0; founding < foundings; founding++) {
             old.forEach(SimulatedMachine::crash);
             // Further than any restore leaps.
             old.forEach(machine -> machine.calendarOffsetNanos += TimeUnit.HOURS.toNanos(datesJump ? 7 : 0));

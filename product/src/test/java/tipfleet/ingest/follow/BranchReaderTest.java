@@ -307,6 +307,18 @@ class BranchReaderTest {
     }
 
     @Test
+    void withTrustedTracesOnAListedChainAChangeThatNoTraceShowsIsPublished() throws Exception {
+        balances.put(7, ETHER);
+        BranchReader reader =
+                new BranchReader(client, 560_048, ChainRules.ETHEREUM, StateCheck.of(560_048, false, true));
+
+        List<Account> published = reader.read(seal()).accounts();
+
+        assertThat(published).contains(new Account(address(2), Amount.of(96), 0));
+        KnownIssue.shows(() -> assertThat(published).contains(new Account(address(7), Amount.of(ETHER), 0)));
+    }
+
+    @Test
     void aNodeWithoutProofsIsRefusedAtTheStartUnlessTheOperatorTrustsItsTraces() throws Exception {
         server.script = (method, params) -> {
             throw new ScriptedServer.RpcError(method.equals("eth_getProof") ? -32601 : -32000, "no");
