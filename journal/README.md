@@ -69,7 +69,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
 | [Starting on one core](starting-on-one-core.md) | A replica warmed up on a built-in ledger while it caught up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
-| [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. |
+| [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. [A short one](bug-cold-start-refuses-late.md) returned for restarts with no leader. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
 | [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. That probation is **replaced** by [a rare and short one](benching-less.md). |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
@@ -120,6 +120,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |
 | [Contradictions in the manual](contradictions.md) | Where two pages of 0.5.0 disagreed, and whether the page or the product was mended. |
+| [Two more Ethereum clients](second-clients.md) | The follower against EthereumJS and Hardhat, through adapters. No balance or nonce differed. |
 
 ## Bugs
 
@@ -131,6 +132,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [One mistyped character in the archive's key file ended every replica and feed](bug-backup-bad-key-file-crashes-nodes.md)
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](bug-backup-copy-lacks-its-tip.md)
 - [A chain copied by `export | publish` lost `stateFrom`, so funded accounts had nothing](bug-backup-deep-fork-drops-state-from.md)
+- [One damaged object made a backup useless, and a killed backup left its temporary files](bug-backup-has-one-record.md)
 - [A backup that was interrupted left cut files, which no later backup repaired](bug-backup-interrupted-copy-stays-cut.md)
 - [The tip goes back when every disk and the archive go back together](bug-backup-k12-everything-goes-back.md)
 - [Damage to an evicted block's archived file lost it, and no alarm followed](bug-backup-k15-archive-damage-is-final.md)
@@ -178,6 +180,10 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](bug-clients5-buffered-pipe-holds-dead-branch.md)
 - [One transaction with very many logs stops the follower](bug-clients5-many-logs-stop-follower.md)
 - [A deep fork raised no alarm if the node had dropped the fleet's first block](bug-clients5-pruned-node-hides-deep-fork.md)
+- [On anvil, an edit that arrived while a block was being mined was missed for good](bug-clients7-anvil-edit-while-mining-lost.md)
+- [A fork of a young fleet's first block raised no alarm, unless the post had `current=true`](bug-clients7-first-block-fork-no-alarm.md)
+- [A report on the head counted as a copy of it](bug-clients7-head-report-counts-as-copy.md)
+- [A late post with an old `after` made a healthy fleet say `Ledger-Lost`](bug-clients7-late-post-false-ledger-lost.md)
 - [After a cold start of every node, refusals seemed to take over 2 s, and retried requests failed](bug-cold-start-refuses-late.md)
 - [Six smaller faults of the coordinator](bug-coordinator-leads.md)
 - [One flipped bit in `moves.json` stopped a coordinator node, or put a healthy one out](bug-core-damaged-moves-file.md)
@@ -211,6 +217,9 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [After two nodes were replaced, the third lost its disk and never rejoined](bug-core5-wiped-node-never-learns-moves.md)
 - [One damaged record stopped every founding, or every later record](bug-core6-damaged-record.md)
 - [Three outages after a restore](bug-core6-restores-and-moves.md)
+- [One slow sync kept the fleet down for 18 s more](bug-core7-one-slow-sync-delays-founding.md)
+- [A slow archive held the tip while a node was down](bug-core7-slow-archive.md)
+- [One start under a wrong date later stopped the only process of its name](bug-core7-wrong-date-stops-node.md)
 - [A WebSocket's calls got no reply while its server was stopping](bug-draining-websocket-drops-calls.md)
 - [Any blob transaction on anvil stopped the follower for good](bug-ethereum-anvil-blob-stops-follower.md)
 - [A batch's calls to the upstream node shared one deadline](bug-ethereum-batch-shares-one-deadline.md)
@@ -241,6 +250,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [Two replaced coordinator hosts booted for ten seconds, and the next restart lost every tip since](bug-excused-old-hosts-outrank-live-fleet.md)
 - [A replaced coordinator founded a second generation, which erased the live one's tips](bug-excused-replaced-node-founds-again.md)
 - [`export --chain` left out the start of the chain, and exited with 0](bug-export-chain-cut-short.md)
+- [A fault run sometimes failed to start, with `sem_open: File exists`](bug-faketime-semaphore-stops-a-run.md)
 - [A replica that was catching up called a block file damaged that it had never had](bug-false-report-of-damage.md)
 - [`publish -` ended a branch while its next block was half read](bug-feed3-branch-cut-while-block-arrives.md)
 - [Once a fleet had evicted old headers, an outage of the archive stopped its tip at some block](bug-feed3-old-fleet-stops-without-archive.md)
@@ -268,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A store's folder that was lost while the replica ran was never made again](bug-history-lost-folder-not-remade.md)
 - [With many transfers in a block, the tip stopped for good after an outage of the archive](bug-history-oversized-part-stops-tip.md)
 - [The scrub checked about one block file a second, so a store of small blocks took far longer than a day](bug-history-scrub-one-file-a-second.md)
+- [A warning of the JVM could land in the output of `export`](bug-jvm-warning-in-export.md)
 - [A known block's post got 202 with a mark above the block](bug-known-block-takes-impossible-mark.md)
 - [One outsized part shrank the cache until the next start](bug-large-part-shrinks-cache-for-good.md)
 - [The largest blocks and parts could never get through a link that carried the usual ones](bug-large-transfer-times-out.md)
@@ -280,13 +291,16 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [After a restore, a running replica added the new history's events to the lost one's chain](bug-leads-reused-generation-mixes-histories.md)
 - [On MinIO the scrub never mended or reported a damaged block](bug-leads-scrub-never-mends-a-bucket.md)
 - [The feed answered `tip` for a rival that was never served, and put it in the archive](bug-leads-unserved-block-called-tip.md)
+- [`Ledger-Lost` went missing in three ways while the head was still dead](bug-ledger-lost-goes-missing.md)
 - [With a silent upstream node, look-ups of transactions held up a WebSocket](bug-lookups-stall-websocket.md)
-- [A backup of a lost history, put in the archive's place, gives wrong answers](bug-lost-history-put-back.md)
+- [A backup of a lost history, put in the archive's place, gave wrong answers](bug-lost-history-put-back.md)
+- [A node that resumes from a snapshot of its memory, and hosts that were swapped by the settings alone](bug-memory-snapshots-and-swapped-hosts.md)
 - [A mended block was refused for another minute](bug-mended-block-stays-refused.md)
 - [Once history had outgrown the disks, merges fell behind for good](bug-merges-fall-behind.md)
 - [A miss on an unmounted folder counted if the folder was back a moment later](bug-miss-on-a-bare-mount-point.md)
 - [Two responses that named one block differed: an error for `eth_call`, and its result](bug-missing-method-names-block.md)
 - [A writer made an archive's folder again after it was moved away](bug-moved-archive-folder-made-again.md)
+- [Moves reached nodes that should not have had them, and missed those that should](bug-moves-of-a-left-host.md)
 - [One client with no credentials could take service from the rest](bug-one-client-takes-service.md)
 - [While the archive hung, two clients that paged one old history stopped a replica's other queries](bug-ops2-old-page-blocks-event-loop.md)
 - [After `cluster` was restored from before a revocation, running nodes ignored every rotation](bug-ops2-restored-cluster-ignores-rotation.md)
@@ -299,8 +313,11 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A backup joined a lost history's catalog to its own](bug-ops5-backup-joins-lost-catalog.md)
 - [A replica that was cut off during a restore kept the lost history's catalog](bug-ops5-lagging-replica-keeps-lost-catalog.md)
 - [After a restore, a backup kept the lost history's numbers, and `export --chain` printed too many blocks](bug-ops5-restored-headers-keep-lost-numbers.md)
+- [During an upgrade from 0.5.0, two replicas named one block and gave different `finalized`](bug-ops7-upgrade-finalized-differs.md)
+- [The upgrade from 0.4.0 renamed every replica, so a drained one served again](bug-ops7-upgrade-undrains-replica.md)
 - [Requests fail when most replicas are lost and return at once](bug-overload-fails-requests.md)
 - [A pinned call with a malformed blockHash was answered from another block](bug-pinned-call-takes-any-block-hash.md)
+- [A simulated power loss could be aimed at the machine's own disk](bug-power-loss-of-a-plain-folder.md)
 - [`publish` could refuse the export of a block that had been posted in binary](bug-publish-export-cannot-be-published.md)
 - [The feed uploaded a post that was never registered, beside the block that was served under its hash](bug-publish-export-prints-unserved-content-feed.md)
 - [`export` printed a post that was never served, in place of the block that was](bug-publish-export-prints-unserved-content.md)
@@ -318,6 +335,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [While no replica served, a staged run could be of any size, and the tip then stopped for good](bug-publish-staging-unlimited-while-replicas-down.md)
 - [`?wait=tip` answered `tip` before the block was served](bug-publish-wait-answers-before-served.md)
 - [`?wait=tip` answered `abandoned` for a final block of a ledger that never forked](bug-publish-wait-says-abandoned.md)
+- [After a backup took the archive's place, nobody wrote the window's pages again](bug-put-back-lacks-log-pages.md)
 - [One replica without the archive failed a quarter of old JSON-RPC calls at the gateway](bug-record-gateway-keeps-replica-without-archive.md)
 - [While the archive hung, a new block could take a settled block's hash](bug-record-k1-reused-hash.md)
 - [A block that had got 202 was lost with its feed's disk, and `publish` did not post it again](bug-record-k14-accepted-block-lost.md)
@@ -333,12 +351,14 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [When a served block's copies were gone, the fleet stood still and never asked for it](bug-record-served-block-gone-not-missing.md)
 - [`?wait=tip` answered `abandoned` for a final block after its feed had been cut off](bug-record-wait-tip-false-abandoned.md)
 - [Tests of recovery had been loosened to fit the rule of 0.5.0](bug-recovery-tests-loosened.md)
+- [An abandoned tip whose file had given way could not be found or read](bug-released-tips-not-found.md)
 - [With slow disks or links, two candidates could split the vote for over 20 s](bug-slow-disks-split-votes.md)
 - [A cut-off replica published its lost history into a restored archive, and sealing stopped for good](bug-store3-cut-off-replica-republishes-lost-history.md)
 - [An archive that was put back during a sealing never got that segment's blocks](bug-store3-put-back-during-sealing-loses-blocks.md)
 - [While the archive was away, a restarted replica did not serve again if it had let abandoned tips go](bug-store3-released-tips-stop-restart.md)
 - [After a restore, corrected blocks were sealed with the lost history's past balances](bug-store3-restored-runs-keep-old-content.md)
 - [Damage that the store reported as an error stopped sealing and backups](bug-store6-damage-reported-as-an-error.md)
+- [A foreign file among the catalogs ended replicas, and stopped every founding](bug-stray-among-catalogs.md)
 - [A gateway that heard only a stray coordinator for two seconds joined its fleet](bug-stray-captures-gateway.md)
 - [The backup rolled back whatever archive was at the copy's place, a live one too, and ended with 0](bug-suspects-backup-overwrites-newer-archive.md)
 - [The collector deleted a backup's runs in favour of a merged run that the archive lacked](bug-suspects-collector-deletes-restored-runs.md)
@@ -348,4 +368,6 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [A stream opened after a block that was not served yet called that block abandoned](bug-suspects-stream-false-fork.md)
 - [The suite failed now and then because another socket took a test server's port](bug-tests-lose-their-port.md)
 - [With the archive away, the tip stops when unsealed blocks fill the disk budget](bug-tip-stops-without-archive.md)
+- [After the archive went back, a returning disk or old hosts erased served tips](bug-two-histories.md)
 - [A publisher that vanished in the middle of a post kept its share of the feed's memory for two minutes](bug-vanished-publisher-keeps-reservation.md)
+- [A node whose date was ahead deleted the others' unfinished writes to a shared folder](bug-wrong-date-deletes-drafts.md)

@@ -11,7 +11,7 @@ on real processes, and *read* means in the code and its tests.
 | 4 | No request fails while a replica is well; some did under overload | | See [overload](bug-overload-fails-requests.md). |
 | 5 | All history stays queryable; some was refused once it outgrew the disks | | What the archive cannot serve is refused, and [merges now keep up](bug-merges-fall-behind.md). |
 | 6 | One request and tip give the same bytes; `eth_call` was an error or a result | run | [Fixed](bug-missing-method-names-block.md), except for those calls' own replies in a mixed batch. |
-| 7 | Every response names its block; a WebSocket's replies do not | run | A frame has no headers, and strict clients reject any added member, so no reply can. The pages now say so, and how a batch learns its block. |
+| 7 | Every response names its block; a WebSocket's replies do not | run | A frame has no headers, and strict clients reject any added member, so no reply can. The promise was first narrowed in words. A second model found no ruling for that, so it stands again, and this is a known issue with a test in `WebSocketTest`. |
 | 8 | An answer is made in full first; one over 16 MiB is sent as it is made | read | It [no longer stops short](bug-record-k20-result-stops-short.md). The API's page now names the parts. |
 | 9 | Every request is safe to retry, and balancers retry refusals; a send may have arrived, and HAProxy retries no 429 | read | Balancers stand before replicas, which take no sends, and wallets retry a 429. The sentence now says that much. |
 | 10 | No pause gives another block; two frozen machines could | read | [Fixed](bug-excused-k10-frozen-host-older-answer.md). |

@@ -32,6 +32,7 @@ import tipfleet.serving.api.Sample;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
 import tipfleet.serving.http.TestServer;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 class WebSocketTest {
@@ -62,6 +63,14 @@ class WebSocketTest {
         assertThat(call("eth_blockNumber", "").at("/error/code").intValue()).isEqualTo(-32005);
         assertThat(call("eth_subscribe", "'newHeads'").at("/error/code").intValue())
                 .isEqualTo(-32005);
+    }
+
+    @Test
+    void aReplyNamesItsBlock() throws Exception {
+        JsonNode reply = call("eth_getBalance", "'" + Sample.ALICE + "','latest'");
+
+        assertThat(reply.has("result")).isTrue();
+        KnownIssue.shows(() -> assertThat(reply.toString()).contains(A9.hash().toString()));
     }
 
     @Test
