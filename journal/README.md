@@ -69,7 +69,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
 | [Starting on one core](starting-on-one-core.md) | A replica warmed up on a built-in ledger while it caught up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
-| [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. [A short one](bug-cold-start-refuses-late.md) returned for restarts with no leader. |
+| [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. [A short one](bug-cold-start-refuses-late.md), for restarts with no leader, was undone too. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
 | [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. That probation is **replaced** by [a rare and short one](benching-less.md). |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
@@ -132,6 +132,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [One mistyped character in the archive's key file ended every replica and feed](bug-backup-bad-key-file-crashes-nodes.md)
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](bug-backup-copy-lacks-its-tip.md)
 - [A chain copied by `export | publish` lost `stateFrom`, so funded accounts had nothing](bug-backup-deep-fork-drops-state-from.md)
+- [A backup could delete a user's own folder among the temporary ones](bug-backup-deletes-a-users-folder.md)
 - [One damaged object made a backup useless, and a killed backup left its temporary files](bug-backup-has-one-record.md)
 - [A backup that was interrupted left cut files, which no later backup repaired](bug-backup-interrupted-copy-stays-cut.md)
 - [The tip goes back when every disk and the archive go back together](bug-backup-k12-everything-goes-back.md)
@@ -369,5 +370,6 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [The suite failed now and then because another socket took a test server's port](bug-tests-lose-their-port.md)
 - [With the archive away, the tip stops when unsealed blocks fill the disk budget](bug-tip-stops-without-archive.md)
 - [After the archive went back, a returning disk or old hosts erased served tips](bug-two-histories.md)
+- [A replica could take up a lost history's catalog before its folder was proved](bug-unproved-store-takes-any-catalog.md)
 - [A publisher that vanished in the middle of a post kept its share of the feed's memory for two minutes](bug-vanished-publisher-keeps-reservation.md)
 - [A node whose date was ahead deleted the others' unfinished writes to a shared folder](bug-wrong-date-deletes-drafts.md)

@@ -16,4 +16,4 @@ its faults. What is left is the store's own redundancy, its old versions, a back
 
 **Tests.** `ArchiveDamageTest.aQueryThatMeetsALostBlockRaisesTheAlarmAtOnce`. `anEvictedBlockOutlastsDamageToItsArchivedFile` shows what stays, and is expected to fail.
 
-**The script that found it was replaced.** It demanded the block's payment and its export. Its copy also passes if a replica has counted the loss in `history_archive_lost_total` within the same 25 s, and is otherwise the same.
+**The script that found it was replaced.** It demanded the block's payment and its export. Its copy also passes if a replica has counted the loss in `history_archive_lost_total` within the same 25 s, and is otherwise the same. A second model found that this also excused the control run, where it must not count.

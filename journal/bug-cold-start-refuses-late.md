@@ -54,11 +54,11 @@ A run had five refusals of 2.01 to 2.21 s, and 142 failures that nothing excused
 | Cause | Fix | Test |
 | --- | --- | --- |
 | On 32 cores a JVM starts up to 15 compiler threads. A replica lowered only the first optimising one, and a coordinator node none | Every node has one thread for each compiler, as on one core. A coordinator node lowers its optimising one too | the fault run only |
-| A replica waited for seconds for the coordinator's recovery, and then met the backlog with code that had never run | Until a leader speaks, it puts up to 500 rounds of queries to its own store | `RehearsalTest` |
+| A replica waited for seconds for the coordinator's recovery, and then met the backlog with code that had never run | Until a leader speaks, it put up to 500 rounds of queries to its own store. [That was undone](bug-unproved-store-takes-any-catalog.md) | none |
 | A thread inherits the priority of the one that starts it. A quarter of the threads that read an archive folder had been started by merges and the like, so queries starved on them | Callers of each priority have their own threads | `TimedCallsTest` |
 | A loop that kept up with its sockets did not ask the kernel for a request's age, so the wait to be accepted came on top of the deadline | It asks for each connection's first request | `ArrivalTest` |
 
-The last two tests failed without their fixes. `RehearsalTest` shows only that the rehearsal reaches every route.
+The last two tests failed without their fixes. The runs below that speak of the rehearsal, or of all four fixes, had it; the product no longer does.
 
 | After a power loss of every node, on eight cores of a busy machine | Slowest refusal, s | Last failure after the first answer, s |
 | --- | --- | --- |
@@ -74,7 +74,7 @@ The checker allows 3 s, and a front that has no quorum takes 0.7 s to refuse. Th
 | Before | 2.3, 2.4 | 1,181; 1,621 | 7.0, 10.3 |
 | With all four fixes | 1.7, 1.7 | 4,220; 3,983 | 4.6, 5.1 |
 
-**Cost.** The rehearsal takes one to two seconds of processor time that a replica would have spent waiting, and some hundreds of small reads of the archive. It is not the one that [was deleted](starting-without-a-rehearsal.md):
+**Cost.** The rehearsal took one to two seconds of processor time that a replica would have spent waiting, and some hundreds of small reads of the archive. It was not the one that [was deleted](starting-without-a-rehearsal.md):
 that ran beside catching up, until the compiler was quiet. On a large machine a node now reaches its top speed later, which was not measured.
 
 **Tried without a clear gain.** Higher thresholds for the optimising compiler, three threads for the quick one, and less inlining and profiling there. Each had one run of two waves. The quick compiler alone
@@ -83,8 +83,8 @@ that ran beside catching up, until the compiler was quiet. On a large machine a 
 ## What stays
 
 - On eight cores of a busy machine the command still ends with 1. Of two runs, one kept P3, and the other had refusals of up to 2.2 s. Both failed requests after restarts of every replica.
-  Its 14 JVMs keep those cores full for 10 s after a cold start, and half of the replicas start too late to rehearse.
-- Replicas that restart while the coordinator runs have no wait to rehearse in. The first of them takes every request, cold, while the others start on the same cores.
+  Its 14 JVMs keep those cores full for 10 s after a cold start. Those runs had the rehearsal. The command has not been run on 32 cores since these fixes.
+- Of replicas that restart while the coordinator runs, the first takes every request, cold, while the others start on the same cores.
 - On two cores `ChaosIT`'s two scripts still fail. Nine JVMs took 30.5 s to serve after a power loss, and in a new fleet's first seconds a refusal took 2.6 s. The fleet recovered by itself each time.
 - A model that tested the first fixes with a client of its own, on three busy cores, saw a cold front take 2.3 s over a wave of 1,000 connections, and 4.15 s over 3,000. That was not repeated.
 - The carriers of virtual threads could inherit a low priority too. None had in the six replicas that were looked at.

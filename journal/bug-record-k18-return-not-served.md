@@ -15,4 +15,4 @@ that. The feed now passes such a post on to the log.
 **Tests.** `FeedNodeTest.aReturnToAnAbandonedBlockRaisesTheAlarmHoweverLongAgoItSettled` and
 `PostHistoryTest.aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack`.
 
-**The find's script** demands the return itself, and still fails. Its replacement adds `current=true` to the post, and passes only if every front says `Ledger-Lost` exactly when the rival is still the tip. It passed.
+**The find's script** demands the return itself, and still fails. Its replacement adds `current=true` to the post, and passes only if every front says `Ledger-Lost` exactly when the rival is still the tip. It passed. A second model found that its control run must also demand the new tip, and that it no longer tries a post without `current=true`.

@@ -16,7 +16,9 @@ import tipfleet.runtime.os.Folders;
 record BackupScratch(Path folder, FileChannel lock) implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackupScratch.class);
     private static final String PREFIX = "tipfleet-backup";
-    private static final String LOCK = "lock";
+
+    /** No folder of a user's has this, even if its name begins as ours do. */
+    private static final String LOCK = "tipfleet-scratch.lock";
 
     static BackupScratch create() throws IOException {
         Path folder = Files.createTempDirectory(PREFIX);

@@ -211,9 +211,12 @@ class BackupCommandIT {
             backup.destroyForcibly().waitFor();
         }
 
+        Path usersOwn = Files.createDirectory(temporary.resolve("tipfleet-backup"));
+        Files.createFile(usersOwn.resolve("lock"));
+
         assertEnds(2, Launcher.run(refused));
 
-        assertThat(temporary).isEmptyDirectory();
+        assertThat(temporary.toFile().list()).containsExactly("tipfleet-backup");
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
@@ -67,7 +68,6 @@ final class Replica implements AutoCloseable {
     private final QueryServer queries;
     private final Standby standby;
     private final ProgressReport report;
-    private final Rehearsal rehearsal;
 
     /** Whether the folder has been found to agree with the fleet's chain. */
     private volatile boolean proved;
@@ -96,13 +96,14 @@ final class Replica implements AutoCloseable {
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
+        // Until its folder is proved, the store takes up no catalog and publishes none.
+        store.upkeep().follow(Chain.EMPTY, () -> false);
         List<Upkeep.Task> tasks = new ArrayList<>(store.upkeep().tasks());
         tasks.add(membership.task(store, this::isProved, this::wakeUpkeep));
         upkeep = parts.add(new UpkeepThreads(settings.id(), tasks));
         HistoryMetrics.register(metrics, store, upkeep, peers);
         ChainFile chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
-        rehearsal = parts.add(new Rehearsal(store));
         report = new ProgressReport(settings.id(), metrics);
 
         ImportStalls stalls = new ImportStalls(settings.drills());
@@ -151,7 +152,6 @@ final class Replica implements AutoCloseable {
         importer.start();
         upkeep.start();
         importing.complete(importer);
-        rehearsal.start();
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
@@ -239,7 +239,6 @@ final class Replica implements AutoCloseable {
     private final class Wiring implements SessionHost.Listener {
         @Override
         public void chainChanged(StampedChain copy) {
-            rehearsal.stop();
             importer.chainChanged(copy);
         }
 

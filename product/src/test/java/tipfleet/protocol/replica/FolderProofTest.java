@@ -79,6 +79,7 @@ class FolderProofTest {
         assertThat(judge(lost.proof(0), fleet)).isEqualTo(new FolderProof.Differs(21));
         assertThat(judge(new History(Chain.EMPTY, lost.log).proof(0), fleet)).isEqualTo(new FolderProof.Differs(21));
         assertThat(judge(new History(Chain.EMPTY, fleet.log).proof(0), fleet)).isEqualTo(new FolderProof.Proved());
+        assertThat(judge(new History(Chain.EMPTY, fleet.log).proof(64), fleet)).isEqualTo(new FolderProof.Differs(0));
     }
 
     @Test

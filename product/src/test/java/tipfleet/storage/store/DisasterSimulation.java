@@ -65,6 +65,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
     /** A replica's folder or running store, and the last chain with which it agreed. */
     private record Stale<T>(T state, Chain chain) {}
 
+    private final boolean putsBackLostHistories;
     private final List<String> story = new ArrayList<>();
     private final Map<String, Stale<Path>> oldFolders = new HashMap<>();
     private final Map<String, Stale<BlockStore>> cutOff = new TreeMap<>();
@@ -75,6 +76,10 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
     private Backup backup;
     private Backup ofLostHistory;
     private int generation;
+
+    DisasterSimulation(boolean putsBackLostHistories) {
+        this.putsBackLostHistories = putsBackLostHistories;
+    }
 
     @Override
     public void accept(Path parent, Long seed) {
@@ -167,10 +172,12 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         Chain lost = fleet.granted();
         List<Block> later =
                 List.copyOf(fleet.chain.subList(backup.ledger().chain().size(), fleet.chain.size()));
-        Backup restored = backup;
-        backUp();
-        ofLostHistory = backup;
-        backup = restored;
+        if (putsBackLostHistories) {
+            Backup restored = backup;
+            backUp();
+            ofLostHistory = backup;
+            backup = restored;
+        }
         Map<String, byte[]> objects = new HashMap<>(backup.objects());
         if (random.nextBoolean()) {
             Map<String, byte[]> unfinished = objects();

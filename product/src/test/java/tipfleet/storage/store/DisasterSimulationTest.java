@@ -24,6 +24,12 @@ class DisasterSimulationTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noStepBackGivesAWrongAnswerOrLosesWhatHadACopy(long seed) {
-        new DisasterSimulation().accept(folder, seed);
+        new DisasterSimulation(false).accept(folder, seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoesABackupOfALostHistoryThatIsPutBack(long seed) {
+        new DisasterSimulation(true).accept(folder, seed);
     }
 }
