@@ -317,6 +317,7 @@ Each entry says who found the bug, how it showed, its cause, and the fix or why 
 - [During an upgrade from 0.5.0, two replicas named one block and gave different `finalized`](bug-ops7-upgrade-finalized-differs.md)
 - [The upgrade from 0.4.0 renamed every replica, so a drained one served again](bug-ops7-upgrade-undrains-replica.md)
 - [Requests fail when most replicas are lost and return at once](bug-overload-fails-requests.md)
+- [A test's paused S3 server sometimes answered](bug-paused-server-still-answers.md)
 - [A pinned call with a malformed blockHash was answered from another block](bug-pinned-call-takes-any-block-hash.md)
 - [A simulated power loss could be aimed at the machine's own disk](bug-power-loss-of-a-plain-folder.md)
 - [`publish` could refuse the export of a block that had been posted in binary](bug-publish-export-cannot-be-published.md)

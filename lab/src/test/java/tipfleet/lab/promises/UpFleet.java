@@ -7,7 +7,6 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Ports;
+import tipfleet.testing.Signals;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -213,8 +213,7 @@ final class UpFleet implements AutoCloseable {
     /** Returns once every thread has stopped, which on a busy machine is some time after the signal was sent. */
     void pause(String id) throws IOException, InterruptedException {
         signal("STOP", id);
-        Path threads = Path.of("/proc", Long.toString(processes.get(id).pid()), "task");
-        eventually(() -> anyRuns(threads), running -> !running);
+        Signals.awaitStopped(processes.get(id).pid());
     }
 
     void resume(String id) throws IOException, InterruptedException {
@@ -228,17 +227,6 @@ final class UpFleet implements AutoCloseable {
             URI stall = api.uri(internal, "/v1/drills/stall-imports?for=" + length.toMillis() + "ms");
             api.post(stall, Map.of(), JsonNode.class, Http.PATIENCE);
         }
-    }
-
-    private static boolean anyRuns(Path threads) throws IOException {
-        try (DirectoryStream<Path> each = Files.newDirectoryStream(threads)) {
-            for (Path thread : each) {
-                if (!Files.readString(thread.resolve("status")).contains("T (stopped)")) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     private void signal(String name, String id) throws IOException, InterruptedException {

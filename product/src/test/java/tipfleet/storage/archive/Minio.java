@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import tipfleet.testing.ReservedPort;
+import tipfleet.testing.Signals;
 
 /** A real S3 server on loopback, with one bucket. The variable MINIO names the program, if it is not where CI puts it. */
 public final class Minio implements AutoCloseable {
@@ -88,6 +89,9 @@ public final class Minio implements AutoCloseable {
         new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
                 .start()
                 .waitFor();
+        if (name.equals("STOP")) {
+            Signals.awaitStopped(process.pid());
+        }
     }
 
     @Override
