@@ -29,3 +29,4 @@
 - [A replica could take up a lost history's catalog before its folder was proved](unproved-store-takes-any-catalog.md)
 - [After 70 minutes, merging took more time and waits rose by half](waits-rise-after-70-minutes.md)
 - [An import dropped the end of a gzip file, and let one hash name two blocks](import-drops-or-repeats-blocks.md)
+- [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)

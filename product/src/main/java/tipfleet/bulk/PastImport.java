@@ -38,7 +38,13 @@ public final class PastImport {
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
         ImportedPast past = check(chain, own, lowest);
-        if (past.firstHeight() >= lowest) {
+        if (chain.past() != null && chain.past().firstHeight() <= past.firstHeight() && lowest <= past.firstHeight()) {
+            return chain.past();
+        } else if (past.firstHeight() > lowest) {
+            // A run of counts or assets cannot be split, so a past may begin only where an import's runs do.
+            throw new SetupException("an earlier import from block %d did not finish; give all the blocks from there on"
+                    .formatted(lowest));
+        } else if (past.firstHeight() == lowest) {
             return past;
         }
 

@@ -118,7 +118,7 @@ final class ChainSnapshot implements Snapshot {
                 return newestFirst[i].info().header();
             }
         }
-        Settled entry = sealedTop < bottom() ? null : sealed.entry(hash, sealedTop, bottom());
+        Settled entry = sealed.entry(hash, sealedTop, bottom());
         return entry == null || entry.abandoned() ? null : entry.block().header();
     }
 
@@ -170,7 +170,7 @@ final class ChainSnapshot implements Snapshot {
                 throw files.failed(block.info(), e);
             }
         }
-        return sealedTop < bottom() ? null : sealed.transaction(hash, sealedTop, bottom());
+        return sealed.transaction(hash, sealedTop, bottom());
     }
 
     @Override
@@ -233,7 +233,7 @@ final class ChainSnapshot implements Snapshot {
             }
         }
         long top = Math.min(beforeHeight, sealedTop);
-        if (page.room() > 0 && top > afterHeight && top >= bottom()) {
+        if (page.room() > 0 && top > afterHeight) {
             sealed.fill(
                     page,
                     address,
@@ -371,8 +371,7 @@ final class ChainSnapshot implements Snapshot {
     }
 
     private @Nullable BlockInfo inRuns(Hash hash) {
-        long top = sealed.catalog().topHeight();
-        Settled entry = top < bottom() ? null : sealed.entry(hash, top, bottom());
+        Settled entry = sealed.entry(hash, sealed.catalog().topHeight(), bottom());
         return entry == null ? null : entry.block();
     }
 }

@@ -211,7 +211,9 @@ final class SealedHistory {
     }
 
     private List<RunEntry> search(Index kind, RunKey key, long top, int beforeIndex, long bottom, int limit) {
-        return history.search(new Search(kind, key, top, beforeIndex, bottom, limit), shards());
+        return top < bottom
+                ? List.of()
+                : history.search(new Search(kind, key, top, beforeIndex, bottom, limit), shards());
     }
 
     private Shards shards() {

@@ -104,6 +104,20 @@ class ImportedPastTest {
     }
 
     @Test
+    void anImportThatDiedBeforeItsMarkMustBeRepeatedWithAllItsBlocks() throws IOException {
+        start(6, 1, 20);
+        ImportedPast whole = importBlocks(past);
+
+        assertThatThrownBy(() -> importBlocks(past.subList(41, past.size())))
+                .hasMessageContaining("an earlier import from block 10 did not finish");
+
+        fleet.past = importBlocks(past);
+        fleet.round();
+        assertThat(fleet.past).isEqualTo(whole);
+        assertThat(refusals(whole)).isZero();
+    }
+
+    @Test
     void itReportsTheBalancesThatDifferWithNoTransactionBetween() throws IOException {
         start(5, 1, 5);
         Map<Address, Amount> unexplained = new HashMap<>();
