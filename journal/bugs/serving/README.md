@@ -30,6 +30,7 @@
 - [`eth_getLogs` said "pruned history" at the last 128 legal heights](logs-fail-at-top-heights.md)
 - [With a silent upstream node, look-ups of transactions held up a WebSocket](lookups-stall-websocket.md)
 - [Two responses that named one block differed: an error for `eth_call`, and its result](missing-method-names-block.md)
+- [A replica that had missed a fork told a resumed stream `tooOld`](new-replica-says-too-old.md)
 - [The first lane for a WebSocket's upstream calls refused calls, closed sockets and cut sends](node-lane.md)
 - [While the archive hung, two clients that paged one old history stopped a replica's other queries](old-page-blocks-event-loop.md)
 - [A block's receipts could not be had though no transaction of it was too large](one-block-result-too-large.md)

@@ -1,6 +1,7 @@
 package tipfleet.serving.admission;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.Chain;
@@ -65,10 +66,13 @@ public interface TipGate {
      * @param highestHeight of the tips that this process has heard of, which is above this one's after a fork to a shorter branch.
      *     Replicas differ in it, so only a refusal may depend on it
      * @param level the fleet's {@link FeatureLevel}
+     * @param chain gives a chain that, together with the snapshot's store, knows every block that was served up to this tip. While
+     *     the replica has none, it throws {@link RefusalException}
      */
-    record Admitted(Tip tip, Snapshot snapshot, long highestHeight, int level) implements Admission, AutoCloseable {
+    record Admitted(Tip tip, Snapshot snapshot, long highestHeight, int level, Supplier<Chain> chain)
+            implements Admission, AutoCloseable {
         public Admitted(Tip tip, Snapshot snapshot) {
-            this(tip, snapshot, -1, FeatureLevel.SUPPORTED);
+            this(tip, snapshot, -1, FeatureLevel.SUPPORTED, () -> Chain.EMPTY);
         }
 
         /** A view for one request, with that request's budgets. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.query.BlockName;
@@ -76,7 +77,8 @@ public record BlockLocator(List<BlockName> newestFirst) {
     }
 
     /** Null if the last block is on the snapshot's chain. */
-    public @Nullable Fork fork(Snapshot snapshot) {
+    public @Nullable Fork fork(Admitted at) {
+        Snapshot snapshot = at.snapshot();
         List<BlockName> abandoned = new ArrayList<>();
         BlockName block = last();
         while (block != null && !block.isOnChain(snapshot)) {
@@ -89,7 +91,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
             abandoned.add(block);
             block = abandoned.size() < newestFirst.size()
                     ? newestFirst.get(abandoned.size())
-                    : abandoned.size() < DEEPEST_FORK ? parent(block, snapshot) : null;
+                    : abandoned.size() < DEEPEST_FORK ? parent(block, at) : null;
         }
         return abandoned.isEmpty() ? null : new Fork(abandoned, block);
     }
@@ -104,8 +106,10 @@ public record BlockLocator(List<BlockName> newestFirst) {
         return block.height() >= 0 && first != null && first.parent().equals(block.hash());
     }
 
-    private static @Nullable BlockName parent(BlockName block, Snapshot snapshot) {
-        BlockHeader header = snapshot.storedBlock(block.hash());
+    /** A replica that was away has yet to fetch the blocks that were abandoned meanwhile, but the chain has their headers. */
+    private static @Nullable BlockName parent(BlockName block, Admitted at) {
+        BlockInfo recent = at.chain().get().known(block.hash());
+        BlockHeader header = recent != null ? recent.header() : at.snapshot().storedBlock(block.hash());
         return header == null || header.height() != block.height()
                 ? null
                 : new BlockName(header.height() - 1, header.parent());

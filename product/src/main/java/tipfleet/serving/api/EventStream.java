@@ -116,7 +116,7 @@ public final class EventStream {
         if (locator == null) {
             return null;
         }
-        BlockLocator.Fork fork = locator.fork(at.snapshot());
+        BlockLocator.Fork fork = locator.fork(at);
         if (fork == null) {
             return locator.last();
         }

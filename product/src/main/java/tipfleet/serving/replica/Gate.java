@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,7 @@ import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -48,6 +50,7 @@ final class Gate implements TipGate {
 
     private final BlockStore store;
     private final Confirmer confirmer;
+    private final Supplier<Chain> wholeChain = this::requireWholeChain;
 
     private volatile View view = new View(ServingState.AT_START, FeatureLevel.BASE, List.of());
     private volatile Chain newest = Chain.EMPTY;
@@ -132,7 +135,10 @@ final class Gate implements TipGate {
             Admitted kept = before.standing().tips().contains(tip)
                     ? before.retain(tip.epoch(), tip.block().hash())
                     : null;
-            pins.add(kept != null ? new Admitted(tip, kept.snapshot(), kept.highestHeight(), level) : pin(tip, level));
+            pins.add(
+                    kept != null
+                            ? new Admitted(tip, kept.snapshot(), kept.highestHeight(), level, wholeChain)
+                            : pin(tip, level));
         }
         view = new View(standing, level, pins);
         before.pins().stream().filter(Objects::nonNull).forEach(Admitted::close);
@@ -141,7 +147,18 @@ final class Gate implements TipGate {
     private @Nullable Admitted pin(Tip tip, int level) {
         highestHeight = Math.max(highestHeight, tip.block().height());
         Snapshot snapshot = store.pin(tip.block().hash(), tip.finality().past());
-        return snapshot == null ? null : new Admitted(tip, snapshot, highestHeight, level);
+        return snapshot == null ? null : new Admitted(tip, snapshot, highestHeight, level, wholeChain);
+    }
+
+    private Chain requireWholeChain() {
+        List<Tip> tips = view.standing().tips();
+        Chain chain = newest;
+        if (tips.stream().anyMatch(tip -> tip.epoch() > chain.epoch())
+                || store.settledCount()
+                        < chain.settledCount() - chain.recentSettled().size()) {
+            throw new RefusalException(refused(Refusal.CATCHING_UP));
+        }
+        return chain;
     }
 
     private Admission admission(Confirmation decision) {

@@ -86,7 +86,7 @@ final class SubscriptionTurn {
             json.raw(reply.finish()).raw("\n");
             return end(BlockLocator.at(BlockName.of(snapshot.header()), at));
         }
-        BlockLocator.Fork fork = locator.fork(snapshot);
+        BlockLocator.Fork fork = locator.fork(at);
         if (fork == null) {
             return end(
                     locator.last().height() == snapshot.header().height()

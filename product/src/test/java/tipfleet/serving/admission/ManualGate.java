@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
@@ -42,6 +43,9 @@ public final class ManualGate implements TipGate {
 
     public volatile LedgerStatus ledger = LedgerStatus.FOLLOWED;
 
+    /** What the coordinator has said. */
+    public volatile Chain known = Chain.EMPTY;
+
     /** For the tips to come. */
     public volatile Finality marks = Finality.NONE;
 
@@ -51,7 +55,7 @@ public final class ManualGate implements TipGate {
 
     /** Keeps the tip. */
     public void setLevel(int next) {
-        current = new Admitted(current.tip(), current.snapshot(), current.highestHeight(), next);
+        current = new Admitted(current.tip(), current.snapshot(), current.highestHeight(), next, current.chain());
         level = next;
     }
 
@@ -69,7 +73,8 @@ public final class ManualGate implements TipGate {
                 .max()
                 .orElseThrow();
         BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
-        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot, highest, level);
+        current = new Admitted(
+                new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot, highest, level, () -> known);
         return snapshot;
     }
 

@@ -1,6 +1,7 @@
 package tipfleet.serving.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,8 +27,11 @@ import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.BlockLocator;
+import tipfleet.serving.query.BlockName;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
@@ -125,6 +129,27 @@ class GateTest implements Gate.Confirmer {
         admissions.add(named(outgoing));
 
         assertThat(((Admitted) admissions.getFirst()).highestHeight()).isEqualTo(12);
+    }
+
+    @Test
+    void aReplicaThatNeverFetchedAnAbandonedBranchFindsWhereItLeftTheChain() {
+        GrowingChain chain = new GrowingChain(16);
+        BlockInfo lost = chain.block(12, outgoing.block().hash());
+        BlockInfo lostChild = chain.block(13, lost.hash());
+        for (BlockInfo block : List.of(outgoing.block(), lost, lostChild, chosen.block())) {
+            chain.offer(block);
+            chain.serve(block);
+        }
+        serve(Timing.NEVER, chosen);
+        Admitted at = named(chosen);
+        admissions.add(at);
+        BlockLocator client = new BlockLocator(List.of(BlockName.of(lostChild.header())));
+
+        assertThatThrownBy(() -> client.fork(at)).as("with no chain yet").isInstanceOf(RefusalException.class);
+        gate.chainChanged(chain.get());
+
+        assertThat(client.fork(at).ancestor())
+                .isEqualTo(BlockName.of(outgoing.block().header()));
     }
 
     @Test
