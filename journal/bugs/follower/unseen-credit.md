@@ -35,8 +35,11 @@ the follower. No public chain has been followed, so the time that a full block's
 
 **Why `--trust-traces` cannot be made right.** Take two nodes that give no proofs, with the same header, receipts and traces, where one has also credited an account that nothing names. The standard methods differ only
 when asked about that address, which is one of 2^160. The state root differs too, but to compute it takes the hashes beside each changed path, which is a proof, or a copy of the whole trie with every contract's storage, which takes
-running the contracts. Proofs at the head alone, which reth gives by default, do not do either: the parent is gone before its child says which accounts to ask about. So the fix is the default, and the option remains for a node
-that 0.5.0 could follow and that cannot give proofs. `BranchReaderTest.withTrustedTracesOnAListedChainAChangeThatNoTraceShowsIsPublished` is expected to fail.
+running the contracts. Proofs at the head alone, which reth gives by default, do not do either: the parent is gone before its child says which accounts to ask about. So the fix is the default.
+
+**Why the option stays, and is no bug.** It counts only on chains whose public rules the follower knows in full, and the follower stops at a header or transaction of a later fork. On those, every change of balance is a value, a fee, a traced payment, a withdrawal, a reward or the DAO fork,
+and each block's balances must still add up. So a wrong balance takes a node that departs from those rules, or whose two tracers both hide a payment and its payer. That is the option's stated precondition, in its help and in the manual.
+`LyingNodeIT` reads without proofs unless a test says otherwise: it changes each value of each reply in turn, and drops payments from both traces, and gets the true block or none. Removing the option would leave no way to import old blocks from a node that keeps no old trie.
 
 **Tests.** `LyingNodeIT.whatAnvilsCommandsEditIsPublishedWithTheNextBlock`, `aChangeOutsideTheChainsRulesGivesNoBlock` and
 `everyBlockOfAnHonestNodeIsExplained`; `BranchReaderTest.aChangeThatNoTraceShowsIsNotPassedOverForLackOfProofs` and `aNodeWithoutProofsIsRefusedAtTheStartUnlessTheOperatorTrustsItsTraces`.

@@ -14,12 +14,14 @@ final class ReadOptions {
             description = "For a chain whose id is not known: how it changes balances, ${COMPLETION-CANDIDATES}.")
     private @Nullable ChainRules rules;
 
-    // It saves two proofs for each account of each block. It is off because a missed credit may be missed for good,
+    // It saves two proofs for each account of each block. It is off because nothing then checks that the node keeps to
+    // the rules,
     // and is for a node that gives no proofs, or gives them too slowly: see journal/bugs/follower/unseen-credit.md.
     @Option(
             names = "--trust-traces",
-            description = "On a chain whose id is known: ask for no eth_getProof. A change of balance that no trace"
-                    + " shows is then found late or never.")
+            description =
+                    "Ask for no eth_getProof. Give it only if the chain's id is known and its balances change by its"
+                            + " public rules alone; on anvil, if no edit arrives while a block is mined. Otherwise a balance can be wrong.")
     private boolean trustTraces;
 
     @Option(
