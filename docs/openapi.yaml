@@ -1220,7 +1220,6 @@ components:
         status: {type: string, enum: ['0', '1']}
         message: {type: string}
         result: {description: A message if the status is 0 and this is no empty array.}
-        historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
     Absence:
       type: object
       required: [block, error]

@@ -48,7 +48,7 @@ class PublicProxyIT {
                         .startsWith("HTTP/2 429")
                         .contains("over_quota");
                 assertThat(curl("/v1/tip", "-XOPTIONS")).startsWith("HTTP/2 204");
-                assertThat(curl("/api?module=account&action=txlist&apikey=secret-a&address=" + Sample.BOB))
+                assertThat(curl("/api?module=account&action=txlist&startblock=7&apikey=secret-a&address=" + Sample.BOB))
                         .contains("\"OK\"");
                 assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=4");
             });

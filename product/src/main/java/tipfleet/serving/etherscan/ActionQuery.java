@@ -28,21 +28,27 @@ record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
                 case Lookup.Found<T>(T found) -> {
                     JsonOut json = new JsonOut().raw(Envelopes.OK);
                     read.renderer().accept(new ActionResults(chain, json), found);
-                    Long historyFrom = read.inner() instanceof NumberedPage ? chain.historyFrom() : null;
-                    if (historyFrom != null) {
-                        json.raw(",\"historyFrom\":").number(historyFrom);
-                    }
                     yield new Answer(Status.OK, json.raw("}").finish());
                 }
                 case Lookup.Absent<T>(Absence why) ->
                     Envelopes.error(
                             read.inner() instanceof BlockAtTimeRead
                                     ? "No closest block found"
-                                    : RestAbsence.of(why, chain).message());
+                                    : RestAbsence.of(why, chain).message() + searched(why, chain));
             };
         } catch (ReadLimitException e) {
             return Envelopes.error("Please select a smaller result dataset: " + e.getMessage());
+        } catch (NumberedPage.BeforeFirstBlockException _) {
+            long first = chain.firstHeight();
+            return Envelopes.error("History begins at block " + first + "; give startblock=" + first
+                    + ", or for logs fromBlock=" + first);
         }
+    }
+
+    private static String searched(Absence why, ChainView chain) {
+        return why == Absence.UNKNOWN_TRANSACTION && chain.firstHeight() > 0
+                ? " from block " + chain.firstHeight() + " on"
+                : "";
     }
 
     private static boolean isChain(long id, ChainView chain) {

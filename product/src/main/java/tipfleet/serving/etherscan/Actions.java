@@ -130,7 +130,7 @@ final class Actions {
         }
         return new NumberedPage<>(
                 source,
-                form.block(from, Tag.EARLIEST),
+                form.block(from, Form.GENESIS),
                 form.block(to, Tag.LATEST),
                 !form.isOther("sort", "asc", "desc"),
                 (page - 1) * size,

@@ -18,6 +18,9 @@ import tipfleet.serving.query.BlockId;
  * IllegalArgumentException}, whose message never repeats the client's text.
  */
 final class Form {
+    /** What a client means by "earliest", wherever the fleet began. */
+    static final BlockId GENESIS = new BlockId.ByHeight(0);
+
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,30}|0x([0-9a-fA-F]{1,30})");
 
     private final Map<String, String> values = new HashMap<>();
@@ -81,10 +84,10 @@ final class Form {
                 .longValue();
     }
 
-    BlockId block(String name, BlockId.Tag byDefault) {
+    BlockId block(String name, BlockId byDefault) {
         return switch (text(name)) {
             case "" -> byDefault;
-            case "earliest" -> BlockId.Tag.EARLIEST;
+            case "earliest" -> GENESIS;
             case "latest" -> BlockId.Tag.LATEST;
             case "safe" -> BlockId.Tag.SAFE;
             case "finalized" -> BlockId.Tag.FINALIZED;

@@ -39,6 +39,11 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
     private static final int LONGEST_STEP = 1_000;
     private static final int MOST_STEPS = 200;
 
+    /** The page may have rows that the fleet lacks. Etherscan's clients would take any list for the whole. */
+    static final class BeforeFirstBlockException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     /**
      * A list, and which of its items the action shows. Each is a record.
      *
@@ -119,12 +124,19 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
             page.items().stream().map(Placed::stored).filter(counted::add).forEach(chain::countRead);
             return page;
         };
-        return Stream.iterate(
+        Stream<Placed<T>> stored = Stream.iterate(
                         Optional.of(pageAfter.apply(null)),
                         Optional::isPresent,
                         page -> page.map(Page::next).map(pageAfter))
                 .flatMap(page -> page.orElseThrow().items().stream())
-                .filter(source::shows)
+                .filter(source::shows);
+        // Only a page that needs a row from below the first block consumes this.
+        Stream<Placed<T>> lacked = Stream.of(chain.firstHeight())
+                .filter(first -> heights.after() + 1 < Math.min(first, heights.before()))
+                .map(_ -> {
+                    throw new BeforeFirstBlockException();
+                });
+        return (ascending ? Stream.concat(lacked, stored) : Stream.concat(stored, lacked))
                 .skip(skip)
                 .limit(count);
     }

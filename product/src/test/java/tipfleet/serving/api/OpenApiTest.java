@@ -124,7 +124,7 @@ class OpenApiTest {
                 api.check("GET", target, replica.get(target, "If-None-Match: \"" + WITH_LOGS.hash() + '"'));
             }
             for (String target : List.of(
-                    "/api?module=account&action=txlist&address=" + ALICE,
+                    "/api?module=account&action=txlist&startblock=7&address=" + ALICE,
                     "/v2/api?module=proxy&action=eth_blockNumber")) {
                 api.check("GET", target, replica.get(target));
             }

@@ -20,7 +20,7 @@ import tipfleet.serving.http.Wire;
 
 /** What {@code ExplorerIT}'s real clients do not ask. */
 class EtherscanTest {
-    private static final String LIST = "/api?module=account&action=txlist&address=" + ALICE;
+    private static final String LIST = "/api?module=account&action=txlist&startblock=7&address=" + ALICE;
 
     @AutoClose
     private final TestServer replica = new TestServer();
@@ -43,8 +43,37 @@ class EtherscanTest {
 
         assertThat(response.json().findValuesAsString("isError")).containsExactly("0", "1", "0");
         assertThat(response.json().findValuesAsString("confirmations")).containsOnly("2");
-        assertThat(response.body()).endsWith("],\"historyFrom\":7}");
         assertThat(response.headers()).containsEntry("Ledger-Block", "9:" + Sample.A9.hash());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "0",
+                "6",
+                "earliest",
+                "0&sort=desc",
+                "0&endblock=3",
+                "0&offset=1",
+                "&action=tokentx",
+                "&action=txlistinternal&sort=desc",
+                "&module=logs&action=getLogs"
+            })
+    void aListThatReachesBelowTheFirstBlockIsAnErrorThatNamesIt(String start) throws IOException {
+        Wire.Response response = replica.get(LIST + "&startblock=" + start);
+
+        assertThat(response.at("/message")).isEqualTo("NOTOK");
+        assertThat(response.at("/result")).contains("startblock=7");
+    }
+
+    @Test
+    void aFullPageOfTheNewestRowsNeedsNoOlderHistory() throws IOException {
+        String newest = LIST + "&sort=desc&page=2&offset=2";
+
+        assertThat(replica.get(newest + "&startblock=0").body())
+                .startsWith(Envelopes.OK)
+                .isEqualTo(replica.get(newest).body());
     }
 
     @ParameterizedTest
@@ -86,8 +115,8 @@ class EtherscanTest {
     void aPostedFormGivesTheSameThroughAGateway() throws IOException {
         replica.gate.moveTo(A7, A8, Sample.WITH_LOGS);
         try (TestGateway gateway = TestGateway.inFrontOf(replica)) {
-            for (String form :
-                    List.of("module=logs&action=getLogs&address=" + BOB, "module=proxy&action=eth_blockNumber")) {
+            for (String form : List.of(
+                    "module=logs&action=getLogs&fromBlock=7&address=" + BOB, "module=proxy&action=eth_blockNumber")) {
                 assertThat(gateway.send(Wire.post("/v2/api?chainid=1337", form)).body())
                         .contains("\"0x9\"")
                         .isEqualTo(replica.get("/api?" + form).body());
