@@ -52,6 +52,14 @@
 
   <build>
     <finalName>tipfleet</finalName>
+    <resources>
+      <resource><directory>src/main/resources</directory></resource>
+      <resource>
+        <directory>${tipfleet.home}/docs</directory>
+        <includes><include>openapi.yaml</include></includes>
+        <targetPath>tipfleet/serving/api</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

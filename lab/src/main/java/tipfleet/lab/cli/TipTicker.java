@@ -25,8 +25,8 @@ final class TipTicker {
     private List<FleetView.Alarm> shownAlarms = List.of();
     private @Nullable String shownTip;
 
-    /** What has changed since the last view. */
-    List<String> lines(FleetView view) {
+    /** What has changed since the last view. An alarm of a fleet that is starting is shown only if it outlasts the start. */
+    List<String> lines(FleetView view, boolean starting) {
         List<String> lines = new ArrayList<>();
         List<Hash> offChain = view.blocks().stream()
                 .filter(block -> !block.onTipChain())
@@ -48,11 +48,12 @@ final class TipTicker {
             lines.add(tip);
         }
         shownTip = tip;
-        view.alarms().stream()
+        List<FleetView.Alarm> alarms = starting ? List.of() : view.alarms();
+        alarms.stream()
                 .filter(alarm ->
                         shownAlarms.stream().noneMatch(shown -> shown.code().equals(alarm.code())))
                 .forEach(alarm -> lines.add("!    " + alarm.message()));
-        shownAlarms = view.alarms();
+        shownAlarms = alarms;
 
         LocalTime now = LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.SECONDS);
         return lines.stream().map(line -> "%tT  %s".formatted(now, line)).toList();

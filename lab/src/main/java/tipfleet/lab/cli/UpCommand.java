@@ -41,6 +41,9 @@ import tipfleet.runtime.os.Units;
 final class UpCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(250);
 
+    /** Nodes raise alarms until they have found each other and elected a leader. */
+    private static final Duration START_UP = Duration.ofSeconds(20);
+
     @Option(names = "--dir", defaultValue = "fleet", description = "The fleet's folder.")
     private Path dir;
 
@@ -182,12 +185,12 @@ final class UpCommand implements Callable<Integer> {
                 fleet.feedUrls().size() == 1 ? "a feed" : fleet.feedUrls().size() + " feeds",
                 dir.resolve("fleet.json"));
         System.out.printf(
-                "Queries:      %s%nStatus page:  %s/#%s%n",
+                "Queries:      %s%nStatus page:  %s/#token=%s%n",
                 fleet.nodes(Role.GATEWAY).stream()
                         .map(gateway -> gateway.url().toString())
                         .collect(Collectors.joining(" ")),
                 fleet.nodes(Role.COORDINATOR).getFirst().url(),
-                "token=TOKEN, with the token in fleet.json");
+                fleet.credentials().secret());
         if (settings.ledger() == UpSettings.Ledger.NONE) {
             System.out.printf("Publish to:   %s/v1/blocks%n%n", fleet.feed().url());
             return;
@@ -214,12 +217,14 @@ final class UpCommand implements Callable<Integer> {
 
     private void watch(AdminClient admin, Resizing resizing) throws InterruptedException {
         TipTicker ticker = new TipTicker();
+        long beganNanos = System.nanoTime();
         boolean reachable = true;
         while (!Thread.interrupted()) {
             try {
                 FleetView view = admin.fleet();
                 resizing.advance(view, admin);
-                ticker.lines(view).forEach(System.out::println);
+                boolean starting = System.nanoTime() - beganNanos < START_UP.toNanos();
+                ticker.lines(view, starting).forEach(System.out::println);
                 reachable = true;
             } catch (IOException | ApiException e) {
                 if (reachable && !stopping) {

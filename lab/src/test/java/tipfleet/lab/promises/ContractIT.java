@@ -72,6 +72,18 @@ class ContractIT {
     }
 
     @Test
+    void upPrintsAStatusLinkThatHasTheToken() {
+        String token = Http.JSON
+                .readTree(fleet.directory().resolve("fleet.json"))
+                .path("token")
+                .asString();
+
+        UpFleet.eventually(
+                () -> Files.readString(fleet.output()),
+                output -> output.contains(fleet.url("coordinator-0") + "/#token=" + token + "\n"));
+    }
+
+    @Test
     void theCoordinatorShowsTheFleetOnlyToWhoHasTheToken() throws Exception {
         JsonNode view = fleet.awaitView(
                 "coordinator-0",

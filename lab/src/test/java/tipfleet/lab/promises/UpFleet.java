@@ -55,7 +55,7 @@ final class UpFleet implements AutoCloseable {
     /** Runs {@code up}, for the first time or again, and returns once it has written fleet.json. */
     void up() throws IOException {
         Path fleetFile = directory.resolve("fleet.json");
-        Path output = directory.resolveSibling(directory.getFileName() + ".out");
+        Path output = output();
         Files.deleteIfExists(fleetFile);
         up = Launcher.commandAt(home, command.toArray())
                 .redirectErrorStream(true)
@@ -74,6 +74,11 @@ final class UpFleet implements AutoCloseable {
     void upWithReplicas(int count) throws IOException {
         command.set(command.indexOf("--replicas") + 1, count);
         up();
+    }
+
+    /** The file that has what {@code up} printed. */
+    Path output() {
+        return directory.resolveSibling(directory.getFileName() + ".out");
     }
 
     Path directory() {

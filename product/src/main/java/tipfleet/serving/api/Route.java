@@ -103,6 +103,8 @@ public sealed interface Route {
 
     record Metrics() implements Ungated {}
 
+    record Document(String mediaType, Bytes content) implements Ungated {}
+
     /** An OPTIONS request, which is how a browser asks whether another origin's page may call. */
     record Preflight(String allowedMethods) implements Ungated {}
 

@@ -30,6 +30,8 @@ public final class Router {
             Map.entry("/v1/logs", LogsRoute::parse),
             Map.entry("/v1/stream", Router::stream),
             Map.entry("/rpc", _ -> Route.Rpc.UNPARSED),
+            Map.entry("/", _ -> Documents.INDEX),
+            Map.entry("/openapi.yaml", _ -> Documents.OPENAPI),
             Map.entry("/health/live", _ -> new Route.Live()),
             Map.entry("/health/ready", _ -> new Route.Ready()),
             Map.entry("/metrics", _ -> new Route.Metrics()));

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -120,6 +121,13 @@ final class Responses {
     void fixed(ResponseWriter out, PendingRequest to, Route.Ungated route) {
         switch (route) {
             case Route.Live _ -> write(out, to, Status.OK, UNNAMED, bodies.health("live"));
+            case Route.Document(String mediaType, Bytes content) ->
+                write(
+                        out,
+                        to,
+                        Status.OK,
+                        lines("Content-Type: " + mediaType, NO_STORE, ANY_ORIGIN),
+                        ByteBuffer.wrap(content.array()));
             case Route.Continue _ ->
                 out.buffer().writeBytes(Status.CONTINUE.line).writeBytes(END_OF_LINE);
             case Route.Preflight(String methods) -> write(out, to, Status.NO_CONTENT, preflight(methods), NOTHING);

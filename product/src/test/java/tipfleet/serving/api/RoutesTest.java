@@ -11,6 +11,8 @@ import static tipfleet.serving.api.Sample.BOB;
 import static tipfleet.serving.api.Sample.NOBODY;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire.Response;
 import tipfleet.serving.query.Page;
@@ -364,8 +367,23 @@ class RoutesTest {
         assertThat(response.headers()).doesNotContainKeys("Ledger-Block", "Ledger-Epoch");
     }
 
+    @Test
+    void theRootLinksToTheOpenApiFileWhichIsServedWithoutATip() throws IOException {
+        replica.gate.mode = Mode.REFUSE;
+
+        Response root = replica.get("/");
+        Response file = replica.get("/openapi.yaml");
+
+        assertThat(root.headers()).containsEntry("Content-Type", "text/html; charset=utf-8");
+        assertThat(root.body()).contains("href=\"openapi.yaml\"");
+        assertThat(file.headers())
+                .containsEntry("Content-Type", "application/yaml")
+                .containsEntry("Access-Control-Allow-Origin", "*");
+        assertThat(file.body()).isEqualTo(Files.readString(Path.of("docs/openapi.yaml")));
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"/", "/v1/fleet", "/v1/receipts", "/v1/tip/", "/v1/blocks/8/uncles", "/v1/settled", "*"})
+    @ValueSource(strings = {"/v1", "/v1/fleet", "/v1/receipts", "/v1/tip/", "/v1/blocks/8/uncles", "/v1/settled", "*"})
     void unknownRouteDoesNotLookLikeALedgerAnswer(String target) throws IOException {
         Response response = replica.get(target);
 
