@@ -483,6 +483,7 @@ paths:
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
+        - {name: rewind, in: query, description: "The block is of a branch that forks below the final height. It needs after, and head=false on all but the last block, which needs afterOrder.", schema: {type: boolean}}
         - {name: safe, in: query, description: The ledger's safe height as of this block., schema: {$ref: '#/components/schemas/Count'}}
         - {name: finalized, in: query, description: The ledger's finalized height as of this block., schema: {$ref: '#/components/schemas/Count'}}
         - {name: stateFrom, in: query, description: The first height at which every account is known., schema: {$ref: '#/components/schemas/Count'}}
@@ -549,6 +550,11 @@ paths:
                     type: array
                     items: {$ref: '#/components/schemas/Hash'}
                   headOrder: {type: [integer, 'null'], description: "For afterOrder. It rises with each move of the head, and is null below feature level 1."}
+                  rewinding: {type: boolean, description: "Whether the fleet is on its way to the head by a rewind. It takes no new block meanwhile."}
+                  rewindPermit:
+                    description: "What `tipfleet rewind` has allowed, until it is used or the head moves."
+                    type: [object, 'null']
+                    properties: {to: {$ref: '#/components/schemas/Hash'}, pastFinalized: {type: boolean}}
                   turn: {type: [string, 'null'], description: "For the next report on the head. It changes with each report, and with the coordinator's leader."}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}

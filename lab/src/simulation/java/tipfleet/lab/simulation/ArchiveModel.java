@@ -1,7 +1,11 @@
 package tipfleet.lab.simulation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import tipfleet.protocol.chain.RewindPlan;
+import tipfleet.protocol.ledger.Hash;
 
 /** The archive's records, which may be slow, or late for as long as it is away. */
 final class ArchiveModel {
@@ -9,6 +13,8 @@ final class ArchiveModel {
     private final List<Runnable> delayed = new ArrayList<>();
     private int outages;
     private int recordedEntries;
+
+    final Map<Hash, RewindPlan> plans = new HashMap<>();
 
     /** The longest that a write takes. */
     double slowestMillis = 8;

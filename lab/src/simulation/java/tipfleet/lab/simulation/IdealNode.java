@@ -94,6 +94,11 @@ final class IdealNode extends SimulatedCoordinator {
     }
 
     @Override
+    public void endGeneration(long term) {
+        throw new AssertionError("rewinds are tried only on the real log");
+    }
+
+    @Override
     public void chainOffered(ToCoordinator.ChainOffer offer) {
         throw new AssertionError("the model of Raft asks for no chains");
     }

@@ -106,6 +106,11 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
     }
 
     @Override
+    public void endGeneration(long term) {
+        member().endGeneration(term, "a rewind has committed");
+    }
+
+    @Override
     public void chainOffered(ToCoordinator.ChainOffer offer) {
         replication.chainOffered(offer);
     }

@@ -7,6 +7,7 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.SlowTip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollAnswer;
@@ -21,6 +22,7 @@ abstract class SimulatedCoordinator extends Host implements Effects {
 
     final List<SlowTip> slowTips = new ArrayList<>();
     private final SimulatedLinks network;
+    private final ArchiveModel archive;
     private boolean timing;
     private long busyNanos;
 
@@ -30,6 +32,7 @@ abstract class SimulatedCoordinator extends Host implements Effects {
 
         pollSpacing = world.setup.replicas() % 2 == 0 ? 2 * Timing.MILLISECOND : 0;
         network = world.network;
+        archive = world.archive;
         coordinator = new Coordinator(world.setup.policy(), this);
     }
 
@@ -67,6 +70,15 @@ abstract class SimulatedCoordinator extends Host implements Effects {
     @Override
     public void pollTip() {
         front.poll(result -> coordinator.polled(result.tip(), clock()));
+    }
+
+    @Override
+    public void readRewindPlan(Hash digest) {
+        if (!archive.isAway()) {
+            after(
+                    scheduler.millis(2, archive.slowestMillis),
+                    () -> coordinator.rewindPlanRead(digest, archive.plans.get(digest), clock()));
+        }
     }
 
     @Override

@@ -18,11 +18,13 @@ import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.leader.SlowTip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
@@ -35,6 +37,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.storage.archive.ArchivedRewinds;
 
 /**
  * Runs the pure {@link Coordinator} on the event loop that also carries the replicas' links, so a renewal is read,
@@ -59,6 +62,7 @@ final class CoordinatorHost implements Replication.Listener {
 
     private final SourcePlanner planner;
     private final NodeCounters counters;
+    private final ArchivedRewinds rewinds;
     private final Network network;
     private final ReachableReplicas reachable;
     private final Map<Command, CompletableFuture<Outcome>> operatorsCommands = new HashMap<>();
@@ -79,11 +83,13 @@ final class CoordinatorHost implements Replication.Listener {
             CoordinatorSettings settings,
             Group group,
             RaftMember.Host raft,
+            ArchivedRewinds rewinds,
             NodeCounters counters,
             Network network)
             throws IOException {
         this.thread = new ExecutorThread(loop);
         this.counters = counters;
+        this.rewinds = rewinds;
         this.network = network;
         this.coordinator = new Coordinator(settings.policy(), new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
@@ -290,6 +296,23 @@ final class CoordinatorHost implements Replication.Listener {
         @Override
         public void writeRecord(long term, long number) {
             replication.writeRecord(term, number);
+        }
+
+        @Override
+        public void endGeneration(long term) {
+            member().endGeneration(term, "a rewind has committed");
+        }
+
+        @Override
+        public void readRewindPlan(Hash digest) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    RewindPlan plan = rewinds.get(digest);
+                    post(now -> coordinator.rewindPlanRead(digest, plan, now));
+                } catch (IOException e) {
+                    LOG.warn("the rewind waits for its plan: {}", e.getMessage());
+                }
+            });
         }
 
         @Override

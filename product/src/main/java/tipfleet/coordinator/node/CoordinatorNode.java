@@ -40,6 +40,7 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchivedRewinds;
 
 /**
  * One coordinator node. It has three busy threads, so that none of their work can delay another's:
@@ -99,8 +100,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 peers::holdsMovedSeat,
                 moves.book()::addresses);
         TipPolls polls = resources.add(TipPolls.ofNode(network, fleetLoop, settings.seats(), settings.id()));
-        CoordinatorHost host =
-                new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, counters, network);
+        CoordinatorHost host = new CoordinatorHost(
+                fleetLoop, planning, polls, settings, group, raft, new ArchivedRewinds(archive), counters, network);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves, counters);
         moves.onNewsForFronts(links::announceMoves);

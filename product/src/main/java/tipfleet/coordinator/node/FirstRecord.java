@@ -54,6 +54,8 @@ public final class FirstRecord {
                 FeatureLevel.SUPPORTED,
                 null,
                 sealed.logHash(),
+                null,
+                null,
                 null);
         for (BlockInfo block : window) {
             chain = chain.apply(new ChainEvent.BlockRegistered(block, marks));
@@ -72,7 +74,7 @@ public final class FirstRecord {
 
         long term = Terms.of(POSITION.generation(), POSITION.term());
         Snapshot state = new Snapshot(
-                term, chain, null, RosterTable.Contents.EMPTY, List.of(), null, null, false, PublisherWord.NONE);
+                term, chain, null, RosterTable.Contents.EMPTY, List.of(), null, null, false, PublisherWord.NONE, false);
         Parallel.await(new ArchiveRecords(archive, Runnable::run)
                 .writeRecord(new Checkpoint(POSITION, StateEncoding.encode(state))));
     }

@@ -17,6 +17,7 @@ import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.protocol.leader.SlowTip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.mesh.Topology;
 import tipfleet.protocol.message.FromFeed;
@@ -98,6 +99,12 @@ final class LeaderWarmUp implements Effects {
     public void writeRecord(long term, long number) {
         events.add(() -> coordinator.recordWritten(term, number, now));
     }
+
+    @Override
+    public void endGeneration(long term) {}
+
+    @Override
+    public void readRewindPlan(Hash digest) {}
 
     @Override
     public void pollTip() {

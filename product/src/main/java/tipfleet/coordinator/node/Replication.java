@@ -122,7 +122,7 @@ public final class Replication {
         }
 
         private void updatePollAnswer() {
-            TipId started = state.started();
+            TipId started = state.shown();
             boolean speaks = started != null && caughtUpIn != null && started.generation() == caughtUpIn;
             PollAnswer answer = started != null && speaks ? new PollAnswer(started, startNumbers) : null;
             if (!Objects.equals(answer, pollAnswer)) {

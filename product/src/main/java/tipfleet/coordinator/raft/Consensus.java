@@ -207,6 +207,12 @@ final class Consensus implements Transport, StateMachine {
         }
     }
 
+    void end(int term, String reason) {
+        if (records != null && leads(term)) {
+            successor.foundAbove(0, reason);
+        }
+    }
+
     /** Returns false if this member does not lead, or is handing over already. */
     boolean handOver(String heir) {
         return leadership != null && leadership.handOver(heir);

@@ -124,6 +124,11 @@ public final class RaftMember {
                         running -> host.logThread().execute(() -> running.writeRecord(Terms.raftTerm(term), number)));
     }
 
+    /** Founds the next generation, if this member leads in that term. */
+    public void endGeneration(long term, String reason) {
+        runningIn(term).ifPresent(running -> host.logThread().execute(() -> running.end(Terms.raftTerm(term), reason)));
+    }
+
     /** The answer to {@link LogListener#askForChains}. */
     public void offer(ReplicaChain chain) {
         host.logThread().execute(() -> lifecycle.offered(chain));

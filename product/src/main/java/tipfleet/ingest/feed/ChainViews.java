@@ -10,6 +10,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Tip;
@@ -25,7 +26,7 @@ final class ChainViews {
         return Math.max(tip == null ? -1 : tip.finalHeight(), root == null ? -1 : root.height());
     }
 
-    /** No fork replaces a block at or below this height. */
+    /** Only a rewind replaces a block at or below this height. */
     static long forkLimit(Chain chain) {
         Tip tip = chain.tip();
         Long finalized = tip == null ? null : tip.finality().finalized();
@@ -47,6 +48,7 @@ final class ChainViews {
     static LedgerView ledger(
             Chain chain, @Nullable Tip tip, List<Hash> lost, Predicate<BlockInfo> stored, @Nullable String turn) {
         Registered head = chain.head();
+        Rewind rewind = chain.rewind();
         Finality marks = head == null ? Finality.NONE : head.finality();
         Stream<BlockInfo> newestFinal = chain.recentSettled().reversed().stream()
                 .filter(entry -> !entry.abandoned())
@@ -57,7 +59,9 @@ final class ChainViews {
                 .filter(stored.negate())
                 .map(BlockInfo::hash);
         return new LedgerView(
-                head == null ? null : head.block().header(),
+                rewind != null
+                        ? rewind.end().header()
+                        : head == null ? null : head.block().header(),
                 tip == null ? null : tip.block().header(),
                 forkLimit(chain),
                 marks.stateFrom(),
@@ -69,6 +73,8 @@ final class ChainViews {
                 chain.staged().stream().map(entry -> entry.block().header()).toList(),
                 Stream.concat(lost.stream(), unserved).distinct().toList(),
                 turn,
-                chain.level() < FeatureLevel.ONE ? null : chain.headVersion());
+                chain.level() < FeatureLevel.ONE ? null : chain.headVersion(),
+                rewind != null,
+                chain.rewindPermit());
     }
 }

@@ -79,7 +79,7 @@ final class Failover {
                 quietNanos = silence.plusMillis(askNext ? 0 : pauseMillis).toNanos();
                 Duration spent =
                         Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(pauseMillis);
-                if (isRetryable(ending.failure()) && spent.compareTo(patience) <= 0) {
+                if (isRetryable(ending.failure()) && (spent.compareTo(patience) <= 0 || isAtWork(ending.failure()))) {
                     attempts.removeIf(attempt -> !attempt.isAlive());
                     attempts.add(start(call, ending.feed(), pauseMillis, endings));
                 } else if (!askNext || ++givenUp == feeds.size()) {
@@ -106,11 +106,17 @@ final class Failover {
         return failure instanceof ApiException answer ? answer.retryable() : failure instanceof IOException;
     }
 
+    /** A feed takes as long over a rewind as the branches are long, and says so if it is stuck. */
+    private static boolean isAtWork(@Nullable Exception failure) {
+        return failure instanceof ApiException answer && answer.code().equals("checking_branch");
+    }
+
     /** The fleet being behind is the same at every feed. */
     private static boolean isFaultOfTheFeed(@Nullable Exception failure) {
         return isRetryable(failure)
                 && !(failure instanceof ApiException answer
-                        && List.of("too_far_ahead", "tip_not_reached").contains(answer.code()));
+                        && List.of("too_far_ahead", "tip_not_reached", "rewinding", "checking_branch")
+                                .contains(answer.code()));
     }
 
     private static IOException rethrown(@Nullable Exception failure) {

@@ -148,6 +148,22 @@ public final class FeedClient {
         return feeds.call(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
     }
 
+    /** Returns once no rewind is under way. It fails if one makes no progress for {@link #TIP_WAIT}. */
+    public void awaitRewind() throws IOException, InterruptedException {
+        long movedNanos = System.nanoTime();
+        for (LedgerView last = ledger(); last.rewinding(); ) {
+            Thread.sleep(TURN_PAUSE);
+            LedgerView next = ledger();
+            movedNanos = next.equals(last) ? movedNanos : System.nanoTime();
+            last = next;
+            if (System.nanoTime() - movedNanos > TIP_WAIT.toNanos()) {
+                throw new IOException(
+                        "the rewind has made no progress for %d s. It needs nothing more from a publisher; see `tipfleet status`"
+                                .formatted(TIP_WAIT.toSeconds()));
+            }
+        }
+    }
+
     /** Those that a recent block was posted with. There are none if it is older, or the feed is of release 0.6.0. */
     public List<Account> postedAccounts(Hash block) throws IOException, InterruptedException {
         return feeds.call(
@@ -205,7 +221,7 @@ public final class FeedClient {
         }
     }
 
-    private Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
+    Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
         Duration timeout = POST_TIMEOUT
                 .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)
                 .plus(query.awaitTip() ? TIP_WAIT : Duration.ZERO);

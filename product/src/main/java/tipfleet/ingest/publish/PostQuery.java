@@ -9,11 +9,20 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 
-/** The parameters of {@code POST /v1/blocks}, as the client writes them and the feed reads them. */
-public record PostQuery(PostTerms placement, boolean awaitTip) {
+/**
+ * The parameters of {@code POST /v1/blocks}, as the client writes them and the feed reads them.
+ *
+ * @param rewind whether the block is of a branch that forks below the final height
+ */
+public record PostQuery(PostTerms placement, boolean awaitTip, boolean rewind) {
+    public PostQuery(PostTerms placement, boolean awaitTip) {
+        this(placement, awaitTip, false);
+    }
+
     /** Throws the {@link ApiException} to answer with if a parameter is malformed. */
     public static PostQuery of(ApiCall call) {
-        call.allowOnlyParameters("head", "after", "afterOrder", "safe", "finalized", "stateFrom", "wait", "current");
+        call.allowOnlyParameters(
+                "head", "after", "afterOrder", "safe", "finalized", "stateFrom", "wait", "current", "rewind");
         String wait = call.parameter("wait");
         if (wait != null && !wait.equals("tip")) {
             throw ApiException.badRequest("wait: the only value is tip");
@@ -26,13 +35,17 @@ public record PostQuery(PostTerms placement, boolean awaitTip) {
         if (current && (staged || (after == null && afterOrder == null))) {
             throw ApiException.badRequest("current: it needs after or afterOrder, and cannot go with head=false");
         }
+        boolean rewind = Boolean.TRUE.equals(optional(call, "rewind", PostQuery::truth));
+        if (rewind && (after == null || (!staged && afterOrder == null))) {
+            throw ApiException.badRequest("rewind: it needs after, and the branch's last block needs afterOrder too");
+        }
         Long stateFrom = optional(call, "stateFrom", PostQuery::height);
         Finality marks = new Finality(
                 optional(call, "safe", PostQuery::height),
                 optional(call, "finalized", PostQuery::height),
                 stateFrom == null ? 0 : stateFrom);
         boolean mayWait = head == null && wait == null && !current;
-        return new PostQuery(new PostTerms(staged, after, marks, current, afterOrder, mayWait), wait != null);
+        return new PostQuery(new PostTerms(staged, after, marks, current, afterOrder, mayWait), wait != null, rewind);
     }
 
     String path() {
@@ -46,6 +59,7 @@ public record PostQuery(PostTerms placement, boolean awaitTip) {
         add(path, "finalized", marks.finalized());
         add(path, "stateFrom", marks.stateFrom() == 0 ? null : marks.stateFrom());
         add(path, "wait", awaitTip ? "tip" : null);
+        add(path, "rewind", rewind ? "true" : null);
         return path.toString();
     }
 

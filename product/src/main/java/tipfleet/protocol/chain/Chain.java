@@ -45,6 +45,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param provisional the staged block that becomes the head unless more of its branch comes soon; null once the head has moved
  * @param logHash that of the whole settled log. It is null below {@link FeatureLevel#ONE}, and until an upgraded fleet's replicas have given it
  * @param past what every block that becomes the tip for the first time has below it
+ * @param rewind the one that is under way
  */
 public record Chain(
         long version,
@@ -61,7 +62,9 @@ public record Chain(
         int level,
         @Nullable Hash provisional,
         @Nullable LogHash logHash,
-        @Nullable ImportedPast past) {
+        @Nullable ImportedPast past,
+        @Nullable Rewind rewind,
+        @Nullable RewindPermit rewindPermit) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -122,11 +125,40 @@ public record Chain(
                 FeatureLevel.BASE,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 
     public boolean awaitsLogHash() {
         return logHash == null && level >= FeatureLevel.ONE;
+    }
+
+    /** Whether a rewind has committed, and waits for the next generation. */
+    public boolean isFrozen() {
+        return rewind != null && rewind.cut() != null;
+    }
+
+    /** Whether a rewind has left the old branch, and the tip is only a step on the way to the new one's end. Nobody may serve it. */
+    public boolean isCrossing() {
+        return rewind != null && rewind.cut() == null;
+    }
+
+    /** Those that the lineage remembers, oldest first. */
+    public List<Rewound> rewinds() {
+        return lineage.stream()
+                .flatMap(start -> Stream.ofNullable(start.rewound()))
+                .toList();
+    }
+
+    /** Whether that entry of the settled log is a block that a rewind gave up. */
+    public boolean wasGivenUp(long sequence) {
+        for (Rewound cut : rewinds().reversed()) {
+            if (sequence >= cut.firstAbandoned()) {
+                return sequence < cut.abandonedEnd();
+            }
+        }
+        return false;
     }
 
     /** The newest block, which is where the ledger is going. Only skipped descendants share its order. */
@@ -143,9 +175,11 @@ public record Chain(
         return tip == null ? 0 : tip.epoch();
     }
 
-    /** The tip's order; 0, which is below every order, before the first tip. */
+    /** The tip's order; 0, which is below every order, before the first tip and at the base of a rewind. */
     public long tipOrder() {
-        return tip == null ? 0 : inTree(tip.block().hash()).order();
+        return tip == null || (rewind != null && rewind.base().equals(tip.block()))
+                ? 0
+                : inTree(tip.block().hash()).order();
     }
 
     /** The head's order; 0 before the first block. */
@@ -170,12 +204,16 @@ public record Chain(
     /**
      * This chain as a generation begins with it. An earlier generation may have gone further with it than anyone now
      * knows, so the version jumps past all of that generation's, and the jump counts as a fork. No order is used twice.
+     * A frozen chain is cut here.
      */
     public Chain inGeneration(int generation) {
         ChainDraft draft = new ChainDraft(this);
         draft.version = Math.max(version + 1, Terms.of(generation, 0));
         draft.lastFork = draft.version;
-        draft.lineage = GenerationStart.after(this, generation);
+        LogCut cut = rewind == null ? null : rewind.cut();
+        draft.lineage = cut == null
+                ? GenerationStart.after(this, generation, settledCount, null)
+                : GenerationStart.after(this, generation, cut.count(), draft.cut(cut));
         return draft.build();
     }
 
@@ -281,7 +319,7 @@ public record Chain(
     public List<Registered> successors() {
         long tipOrder = tipOrder();
         return headBranch().stream()
-                .filter(entry -> entry.order() > tipOrder)
+                .filter(entry -> entry.order() > tipOrder && !isFrozen())
                 .filter(entry -> !entry.skipped())
                 // Release 0.5.0 could register a first block at any height, so its chains may hold one that is too low.
                 .filter(entry -> tip == null || entry.height() > tip.finalHeight())
@@ -327,6 +365,16 @@ public record Chain(
         return successors().stream()
                         .anyMatch(entry -> entry.hash().equals(move.block()) && entry.height() > move.finalHeight())
                 && (provisional == null || apply(move).canServeStaged(provisional));
+    }
+
+    /** Whether that step of the rewind's plan begins where this chain has got to. */
+    public boolean awaits(ChainEvent.RewindStep step) {
+        return isCrossing()
+                && switch (step) {
+                    case ChainEvent.BlocksAbandoned more -> more.sequence() == settledCount;
+                    case ChainEvent.BranchExtended(List<BlockInfo> line) ->
+                        blocks.isEmpty() || isHead(line.getFirst().parent());
+                };
     }
 
     /** Applies an event that {@link PostRules} allowed or {@link #moveTip} made, at this version. */

@@ -33,6 +33,8 @@ final class ChainDraft {
     private @Nullable Hash provisional;
     private @Nullable LogHash logHash;
     private @Nullable ImportedPast past;
+    private @Nullable Rewind rewind;
+    private @Nullable RewindPermit rewindPermit;
 
     ChainDraft(Chain chain) {
         before = chain;
@@ -51,6 +53,8 @@ final class ChainDraft {
         provisional = chain.provisional();
         logHash = chain.logHash();
         past = chain.past();
+        rewind = chain.rewind();
+        rewindPermit = chain.rewindPermit();
     }
 
     Chain build() {
@@ -69,7 +73,9 @@ final class ChainDraft {
                 level,
                 provisional,
                 logHash,
-                past);
+                past,
+                rewind,
+                rewindPermit);
     }
 
     Chain apply(ChainEvent event) {
@@ -85,8 +91,57 @@ final class ChainDraft {
             }
             case ChainEvent.LogHashed(LogHash hash) -> logHash = hash;
             case ChainEvent.PastImported(ImportedPast imported) -> past = imported;
+            case ChainEvent.RewindPermitted(RewindPermit permit) -> rewindPermit = permit;
+            case ChainEvent.Frozen(Rewind committed) -> {
+                rewind = committed;
+                rewindPermit = null;
+                provisional = null;
+            }
+            case ChainEvent.BlocksAbandoned(long _, List<BlockInfo> abandoned) -> {
+                recentSettled = new ArrayList<>(recentSettled);
+                abandoned.forEach(block -> settle(block, true));
+                recentSettled = last(recentSettled, Chain.MAX_RECENT_SETTLED);
+            }
+            case ChainEvent.BranchExtended(List<BlockInfo> line) -> extend(line);
         }
         return build();
+    }
+
+    /** Makes the rewind's base final, and the tip. The served blocks above it are in the rewind's plan. */
+    Rewound cut(LogCut kept) {
+        Rewind frozen = Objects.requireNonNull(rewind);
+        BlockInfo base = frozen.base();
+        Finality marks = Objects.requireNonNull(tip).finality().rewoundTo(base.height(), frozen.marks());
+        settledCount = kept.count();
+        logHash = kept.hash();
+        recentSettled = new ArrayList<>(kept.recent());
+        before.branch(base.hash()).forEach(entry -> settle(entry.block(), false));
+        dropped = new ArrayList<>(dropped);
+        blocks.stream().filter(entry -> !entry.served()).forEach(entry -> dropped.add(Dropped.of(entry.block(), true)));
+        staged.forEach(entry -> dropped.add(Dropped.of(entry.block(), entry.provisional())));
+        blocks.clear();
+        staged.clear();
+        root = new Chain.Root(base.height(), base.hash(), marks);
+        tip = new Tip(before.epoch() + 1, base, base.height(), marks.with(past));
+        rewind = frozen.afterCut();
+        return new Rewound(
+                base.header(),
+                settledCount,
+                settledCount + frozen.abandoned(),
+                RewindRules.passedFinalized(before, base));
+    }
+
+    private void extend(List<BlockInfo> line) {
+        Rewind crossing = Objects.requireNonNull(rewind);
+        Finality inherited = before.finalityOf(line.getFirst().parent());
+        for (BlockInfo block : line) {
+            boolean skipped = !block.equals(line.getLast());
+            Finality marks = block.equals(crossing.end()) ? crossing.marks().inheriting(inherited) : inherited;
+            blocks.add(new Registered(block, skipped ? before.headOrder() : version, false, skipped, marks, null));
+        }
+        dropped = dropped.stream()
+                .filter(entry -> line.stream().noneMatch(entry::is))
+                .toList();
     }
 
     private void stage(ChainEvent.BlockStaged staging) {
@@ -117,6 +172,7 @@ final class ChainDraft {
         blocks.add(new Registered(block, version, false, false, finality, null));
         staged.removeIf(entry -> run.contains(entry) || entry.hash().equals(block.hash()));
         provisional = null;
+        rewindPermit = null;
         if (before.forks(block)) {
             lastFork = version;
             forgetDeadBlocks(block);
@@ -193,6 +249,7 @@ final class ChainDraft {
         survivors.remove(root.hash());
         Finality marks = Objects.requireNonNullElse(move.marks(), next.finality());
         tip = new Tip(before.epoch() + 1, next.block(), finalHeight, marks);
+        rewind = rewind == null || rewind.end().equals(next.block()) ? null : rewind;
 
         recentSettled = new ArrayList<>(recentSettled);
         dropped = new ArrayList<>(dropped);

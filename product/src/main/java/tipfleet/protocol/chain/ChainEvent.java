@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 
@@ -23,6 +24,20 @@ public sealed interface ChainEvent {
 
     /** The archive has these blocks and their runs. */
     record PastImported(ImportedPast past) implements ChainEvent {}
+
+    record RewindPermitted(RewindPermit permit) implements ChainEvent {}
+
+    /** The chain waits for the next generation, which carries the rewind out. */
+    record Frozen(Rewind rewind) implements ChainEvent {}
+
+    /** The next piece of a {@link RewindPlan}. */
+    sealed interface RewindStep extends ChainEvent {}
+
+    /** Served blocks that a rewind has given up join the settled log, from that entry on. */
+    record BlocksAbandoned(long sequence, List<BlockInfo> blocks) implements RewindStep {}
+
+    /** A line of blocks on top of the head. The last becomes the head, and the others are skipped. */
+    record BranchExtended(List<BlockInfo> blocks) implements RewindStep {}
 
     /** The fleet has reached this {@link FeatureLevel}. */
     record LevelRaised(int level) implements ChainEvent {}

@@ -46,6 +46,18 @@ public record Finality(
         return new Finality(safe == null ? null : Long.valueOf(Math.max(safe, height)), height, stateFrom);
     }
 
+    /** A tip's marks, as of its ancestor at that height. A finalized mark that is given up falls as far as the new branch says. */
+    Finality rewoundTo(long height, Finality branch) {
+        long floor = finalized != null && finalized > height && branch.finalized != null
+                ? Math.min(height, branch.finalized)
+                : height;
+        return new Finality(atMost(safe, height), atMost(finalized, floor), stateFrom);
+    }
+
+    private static @Nullable Long atMost(@Nullable Long mark, long height) {
+        return mark == null ? null : Long.valueOf(Math.min(mark, height));
+    }
+
     Finality with(@Nullable ImportedPast imported) {
         return new Finality(safe, finalized, stateFrom, imported);
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Terms;
 
 /**
@@ -20,23 +21,35 @@ import tipfleet.protocol.Terms;
  *
  * @param restore the id of the last restore that the generation descends from, or 0
  * @param epoch that of the last tip that it took over
+ * @param rewound given if it began with a rewind. Then {@code settledCount} is how many entries that kept
  */
-public record GenerationStart(int parent, int generation, long settledCount, long restore, long epoch) {
-    /** A chain remembers this many. It forgets restores last, since a backup of what they ended may turn up at any time. */
+public record GenerationStart(
+        int parent,
+        int generation,
+        long settledCount,
+        long restore,
+        long epoch,
+        @Nullable Rewound rewound) {
+    /** A chain remembers this many. It forgets restores and rewinds last, since a backup of what they ended may turn up at any time. */
     static final int MOST_REMEMBERED = 64;
 
+    public GenerationStart(int parent, int generation, long settledCount, long restore, long epoch) {
+        this(parent, generation, settledCount, restore, epoch, null);
+    }
+
     /** The lineage of a chain, once that generation has taken it over. */
-    static List<GenerationStart> after(Chain seed, int generation) {
+    static List<GenerationStart> after(Chain seed, int generation, long keptEntries, @Nullable Rewound rewound) {
         List<GenerationStart> lineage = new ArrayList<>(seed.lineage());
         if (isOutgrown(seed)) {
             lineage.remove(IntStream.range(0, lineage.size())
+                    .filter(i -> lineage.get(i).rewound == null)
                     .filter(i -> lineage.get(i).restore == (i == 0 ? 0 : lineage.get(i - 1).restore))
                     .findFirst()
                     .orElse(0));
         }
         long restore = seed.restores().isEmpty() ? 0 : seed.restores().getLast();
         lineage.add(new GenerationStart(
-                Terms.generation(seed.version()), generation, seed.settledCount(), restore, seed.epoch()));
+                Terms.generation(seed.version()), generation, keptEntries, restore, seed.epoch(), rewound));
         return lineage;
     }
 

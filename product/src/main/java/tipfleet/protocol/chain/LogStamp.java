@@ -18,10 +18,10 @@ public record LogStamp(int generation, long settledCount) {
 
     /** For entries that the chain has settled. It names the earliest generation that it can, which most other chains know too. */
     public static LogStamp of(Chain chain, long settledCount) {
-        int generation = chain.lineage().stream()
-                .filter(start -> start.settledCount() >= settledCount)
+        int generation = chain.lineage().reversed().stream()
+                .takeWhile(start -> start.settledCount() >= settledCount)
                 .mapToInt(GenerationStart::parent)
-                .findFirst()
+                .reduce((_, earlier) -> earlier)
                 .orElse(Terms.generation(chain.version()));
         return new LogStamp(generation, settledCount);
     }
@@ -40,7 +40,7 @@ public record LogStamp(int generation, long settledCount) {
     private boolean isLeftAt(GenerationStart start) {
         boolean beyond = settledCount > start.settledCount();
         return generation == UNNAMED
-                ? beyond && start.restore() != 0
+                ? beyond && (start.restore() != 0 || start.rewound() != null)
                 : generation < start.generation() && (beyond || generation > start.parent());
     }
 }

@@ -6,7 +6,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
@@ -106,6 +108,12 @@ public final class Coordinator {
     public void syncedEverywhere(long term, long number, long now) {
         if (leader != null && leader.term() == term) {
             leader.syncedEverywhere(number, now);
+        }
+    }
+
+    public void rewindPlanRead(Hash digest, RewindPlan plan, long now) {
+        if (leader != null) {
+            leader.rewindPlanRead(digest, plan, now);
         }
     }
 

@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.ToCoordinator;
 
@@ -21,6 +22,12 @@ public interface Effects {
      * {@link Coordinator#syncedEverywhere} once every node has that state on its disk.
      */
     void writeRecord(long term, long number);
+
+    /** Ends the generation, if this node still leads in this term, and founds the next. */
+    void endGeneration(long term);
+
+    /** Reads the plan with that digest from the archive. The host answers with {@link Coordinator#rewindPlanRead}, unless that fails. */
+    void readRewindPlan(Hash digest);
 
     /** Polls the nodes as a front would. The host answers with {@link Coordinator#polled}. */
     void pollTip();

@@ -190,9 +190,7 @@ final class Feeds {
             sendToAll(new ToFeed.ChainChanged(term, update, servedEpoch));
         }
         if (command instanceof Command.RegisterBlock register) {
-            Verdict verdict = outcome instanceof Outcome.NotRegistered refused
-                    ? refused.verdict()
-                    : ((Outcome.ChainAdvanced) outcome).verdict();
+            Verdict verdict = verdict(outcome);
             boolean roomUnknown = verdict == Verdict.TOO_MANY_STAGED && register.maxStagedBytes() == 0;
             ToFeed judged = new ToFeed.Judged(
                     term,
@@ -202,7 +200,16 @@ final class Feeds {
                     register.request(),
                     roomUnknown);
             links.forEach(link -> link.send(judged));
+        } else if (command instanceof Command.BeginRewind begin) {
+            sendToAll(
+                    new ToFeed.Judged(term, begin.end(), begin.placement(), verdict(outcome), begin.request(), false));
         }
+    }
+
+    private static Verdict verdict(Outcome ofPost) {
+        return ofPost instanceof Outcome.NotRegistered refused
+                ? refused.verdict()
+                : ((Outcome.ChainAdvanced) ofPost).verdict();
     }
 
     void served(long term, Chain chain, long servedEpoch) {
@@ -251,12 +258,12 @@ final class Feeds {
         return term + "-" + headReports;
     }
 
-    /** Replicas may have some of these already. Then posting them again is only a waste, and ends with the next tip. */
+    /** Replicas may have some of these already. Then posting them again is only a waste, and ends with the next tip. The archive has a rewind's. */
     private List<Hash> missing(Chain chain) {
         Stream<BlockInfo> backlog =
                 chain.headBranch().stream().filter(entry -> !entry.served()).map(Registered::block);
         return Stream.concat(backlog, chain.staged().stream().map(Staged::block))
-                .filter(block -> copiesOf(block) == 0)
+                .filter(block -> copiesOf(block) == 0 && chain.rewind() == null)
                 .map(BlockInfo::hash)
                 .toList();
     }

@@ -73,7 +73,7 @@ final class HoldingCounts {
     long durable() {
         long durable = live.heldBy(2);
         long heldByOne = live.heldBy(1);
-        if (heldByOne <= Math.max(durable, log.tipOrder())) {
+        if (heldByOne <= Math.max(durable, log.tipOrder()) || log.chain().isCrossing()) {
             return heldByOne;
         }
         for (Registered entry : log.headBranch()) {

@@ -9,9 +9,11 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.FleetStatus.Wait;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.message.ToCoordinator;
@@ -30,6 +32,7 @@ final class Leader {
     private final Stragglers stragglers;
     private final Grants grants;
     private final TipChange tipChange;
+    private final Crossing crossing;
     private final LevelRise levelRise;
     private final BranchTimer branchTimer;
     private final PublisherWatch publishers;
@@ -49,6 +52,7 @@ final class Leader {
         stragglers = new Stragglers(policy, log, fleet, tipWaits, now);
         grants = new Grants(term, log, served, effects);
         tipChange = new TipChange(term, log, effects, now);
+        crossing = new Crossing(term, policy.maxAhead(), log.chain(), tipChange, effects, now);
         logHashVote = new LogHashVote(term, command -> effects.propose(term, command), now);
         levelRise = new LevelRise(term, command -> effects.propose(term, command));
         branchTimer = new BranchTimer(term, log, feeds, effects);
@@ -112,6 +116,11 @@ final class Leader {
         advance(now);
     }
 
+    void rewindPlanRead(Hash digest, RewindPlan plan, long now) {
+        crossing.planRead(digest, plan, log.chain());
+        advance(now);
+    }
+
     void committed(Command command, Outcome outcome, long now) {
         boolean advanced = outcome instanceof Outcome.ChainAdvanced;
         switch (command) {
@@ -119,7 +128,13 @@ final class Leader {
             case Command.ChooseTip choice when choice.term() == term -> choiceCommitted(advanced, now);
             case Command.StartTip start when start.term() == term -> startCommitted(now);
             case Command.ChangeRoster batch when batch.term() == term -> rosterLog.committed();
-            case Command.RaiseLevel _, Command.AdoptLogHash _, Command.ImportPast _ when advanced -> tellReplicas(now);
+            case Command.RaiseLevel _, Command.AdoptLogHash _, Command.ImportPast _, Command.PermitRewind _
+            when advanced -> tellReplicas(now);
+            case Command.ContinueRewind more
+            when more.term() == term -> {
+                crossing.committed(more.step(), now);
+                tellReplicas(now);
+            }
             case Command.Drain drain -> drainChanged(fleet.find(drain.replica()), now);
             default -> {}
         }
@@ -129,6 +144,7 @@ final class Leader {
     void advance(long now) {
         feeds.advance(now);
         branchTimer.advance(now);
+        crossing.advance(log.chain(), now);
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         Registered next = tipChange.isIdle() ? nextTip() : null;
@@ -145,7 +161,7 @@ final class Leader {
     long nextDeadline() {
         long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
         return Math.min(
-                Math.min(members, branchTimer.nextDeadline()),
+                Math.min(members, Math.min(branchTimer.nextDeadline(), crossing.nextDeadline())),
                 Math.min(grants.nextDeadline(), tipChange.nextDeadline()));
     }
 

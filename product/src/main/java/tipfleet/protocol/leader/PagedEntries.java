@@ -29,8 +29,8 @@ final class PagedEntries {
         written.clear();
     }
 
-    /** False if the chain is full, so that the move would push out an entry which the archive may lack. */
-    boolean allows(Chain chain, ChainEvent.TipMoved move) {
-        return LogPage.firstRemembered(chain.apply(move)) <= Math.max(count, LogPage.firstRemembered(chain));
+    /** False if the chain is full, so that the event would push out an entry which the archive may lack. */
+    boolean allows(Chain chain, ChainEvent event) {
+        return LogPage.firstRemembered(chain.apply(event)) <= Math.max(count, LogPage.firstRemembered(chain));
     }
 }

@@ -27,7 +27,10 @@ final class PostCommands {
         }
     }
 
-    Command.RegisterBlock command(FromFeed.Register post, Chain chain, Collection<Member> replicas) {
+    Command command(FromFeed.Register post, Chain chain, Collection<Member> replicas) {
+        if (post.rewind() != null) {
+            return new Command.BeginRewind(post.block(), post.placement(), post.request(), post.rewind());
+        }
         int edition = PostRules.editionFor(chain);
         // A node of release 0.6.0 would not see the order, and its chain would part from ours.
         PostTerms placement = edition > 1 ? post.placement() : post.placement().onlyAfterOrder(null);

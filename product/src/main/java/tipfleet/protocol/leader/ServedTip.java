@@ -21,7 +21,7 @@ final class ServedTip {
 
     /** Must follow each change to the log. */
     void advance() {
-        TipId started = log.state().started();
+        TipId started = log.state().shown();
         if (!polling && started != null && isAhead(started)) {
             polling = true;
             effects.pollTip();
@@ -48,7 +48,7 @@ final class ServedTip {
     /** The last tip that a poll has proved, or failing that the last that this node has started. */
     @Nullable
     TipId lastKnown() {
-        TipId tip = proved == null ? log.state().started() : proved;
+        TipId tip = proved == null ? log.state().shown() : proved;
         return tip != null && tip.exists() ? tip : null;
     }
 

@@ -127,7 +127,7 @@ final class TipChange {
         return Math.max(0, now - unrecordedSince);
     }
 
-    private void writeRecord(long now) {
+    void writeRecord(long now) {
         askedAt = now;
         unrecordedSince = Math.min(unrecordedSince, now);
         paged.recordAsked(++recordsAsked, log.chain());

@@ -9,6 +9,8 @@ import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.RewindPermit;
+import tipfleet.protocol.chain.RewindRequest;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.roster.RosterEntry;
 
@@ -78,6 +80,18 @@ public sealed interface Command {
 
     /** An operator's word that an import has been published. It is ignored unless it reaches lower than the last. */
     record ImportPast(ImportedPast past) implements Command {}
+
+    /**
+     * The post of a deep branch's last block.
+     *
+     * @param request the feed's number for it
+     */
+    record BeginRewind(BlockInfo end, PostTerms placement, long request, RewindRequest rewind) implements Command {}
+
+    record ContinueRewind(long term, ChainEvent.RewindStep step) implements Command {}
+
+    /** An operator's. It is ignored while a rewind is under way. */
+    record PermitRewind(RewindPermit permit) implements Command {}
 
     /** Raises the feature level, to one that every node supports. */
     record RaiseLevel(long term, int level) implements Command {}

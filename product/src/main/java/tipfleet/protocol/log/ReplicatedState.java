@@ -16,6 +16,10 @@ import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.Rewind;
+import tipfleet.protocol.chain.RewindPermit;
+import tipfleet.protocol.chain.RewindRequest;
+import tipfleet.protocol.chain.RewindRules;
 import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.chain.Verdict;
@@ -42,6 +46,7 @@ public final class ReplicatedState {
     private boolean lost;
     private long reportedHead;
     private boolean expectsReports;
+    private boolean startIsHidden;
 
     /**
      * The state as a value.
@@ -51,6 +56,7 @@ public final class ReplicatedState {
      * @param startedTip the tip that {@code started} names
      * @param leavesDeadBranch whether that alarm has ended, and the tip has yet to reach the head's branch
      * @param word absent before release 0.7.0
+     * @param startIsHidden whether {@code started} is only a step of a rewind
      */
     public record Snapshot(
             long term,
@@ -61,7 +67,8 @@ public final class ReplicatedState {
             @Nullable BlockInfo tooDeepFork,
             @Nullable Tip startedTip,
             boolean leavesDeadBranch,
-            PublisherWord word) {
+            PublisherWord word,
+            boolean startIsHidden) {
         public static final Snapshot EMPTY = of(Chain.EMPTY, List.of());
 
         public Snapshot {
@@ -71,11 +78,21 @@ public final class ReplicatedState {
         /** A state with no start and no replicas. The replicas join again by themselves. */
         public static Snapshot of(Chain chain, List<String> drained) {
             return new Snapshot(
-                    0, chain, null, RosterTable.Contents.EMPTY, drained, null, null, false, PublisherWord.NONE);
+                    0, chain, null, RosterTable.Contents.EMPTY, drained, null, null, false, PublisherWord.NONE, false);
         }
 
         public Snapshot withChain(Chain newer) {
-            return new Snapshot(term, newer, started, roster, drained, tooDeepFork, startedTip, leavesDeadBranch, word);
+            return new Snapshot(
+                    term,
+                    newer,
+                    started,
+                    roster,
+                    drained,
+                    tooDeepFork,
+                    startedTip,
+                    leavesDeadBranch,
+                    word,
+                    startIsHidden);
         }
     }
 
@@ -91,6 +108,7 @@ public final class ReplicatedState {
         lost = snapshot.word().lost();
         reportedHead = snapshot.word().reportedHead();
         expectsReports = snapshot.word().expectsReports();
+        startIsHidden = snapshot.startIsHidden();
     }
 
     public Snapshot snapshot() {
@@ -103,7 +121,8 @@ public final class ReplicatedState {
                 tooDeepFork,
                 startedTip,
                 leavesDeadBranch,
-                new PublisherWord(lost, reportedHead, expectsReports));
+                new PublisherWord(lost, reportedHead, expectsReports),
+                startIsHidden);
     }
 
     public Outcome apply(Command command) {
@@ -131,6 +150,13 @@ public final class ReplicatedState {
                         : new Outcome.Ignored();
             case Command.AdoptLogHash offer -> adopt(offer);
             case Command.ImportPast(ImportedPast past) -> importPast(past);
+            case Command.BeginRewind begin -> beginRewind(begin);
+            case Command.ContinueRewind more ->
+                more.term() == term && chain.awaits(more.step()) ? advance(more.step()) : new Outcome.Ignored();
+            case Command.PermitRewind(RewindPermit permit) ->
+                chain.level() >= FeatureLevel.ONE && chain.rewind() == null
+                        ? advance(new ChainEvent.RewindPermitted(permit))
+                        : new Outcome.Ignored();
             case Command.Drain drain ->
                 applyIf(roster.find(drain.replica()) != null || isDrained(drain.replica()), () -> drain(drain));
         };
@@ -148,6 +174,11 @@ public final class ReplicatedState {
     /** The last start. It may be of an earlier generation, and then no poll may be told of it. */
     public @Nullable TipId started() {
         return started;
+    }
+
+    /** The last start as polls are told of it, which hides the steps of a rewind. */
+    public @Nullable TipId shown() {
+        return started != null && startIsHidden ? TipId.rewinding(started.generation()) : started;
     }
 
     /** Whether the present generation has started the last choice. */
@@ -197,12 +228,14 @@ public final class ReplicatedState {
 
     private void start() {
         started = chosen();
-        startedTip = chain.tip();
+        startIsHidden = chain.isCrossing();
+        startedTip = startIsHidden ? null : chain.tip();
     }
 
     private void begin(long next) {
         int generation = Terms.generation(next);
         if (generation > Terms.generation(term)) {
+            tooDeepFork = chain.rewind() == null ? tooDeepFork : null;
             chain = chain.inGeneration(generation);
             roster.beginGeneration(generation);
         }
@@ -215,6 +248,10 @@ public final class ReplicatedState {
 
     private Outcome register(Command.RegisterBlock register) {
         BlockInfo block = register.block();
+        if (chain.rewind() != null) {
+            return new Outcome.NotRegistered(
+                    block.equals(chain.known(block.hash())) ? Verdict.KNOWN : Verdict.TOO_FAR_AHEAD);
+        }
         PostTerms placement = register.placement();
         PostRules rules = register.rules();
         Verdict verdict = rules.judge(chain, block, placement);
@@ -250,6 +287,25 @@ public final class ReplicatedState {
     /** A word that names neither a turn nor an order may be older than a report that did, and must not undo it. */
     private boolean mayBeLate(Command.RegisterBlock word) {
         return !word.inTurn() && word.placement().afterOrder() == null && reportedHead == chain.headVersion();
+    }
+
+    private Outcome beginRewind(Command.BeginRewind begin) {
+        Verdict verdict = RewindRules.judge(chain, begin.end(), begin.placement(), begin.rewind());
+        if (verdict == Verdict.FORK_TOO_DEEP) {
+            lost = begin.placement().current() || (lost && tooDeepFork != null);
+            tooDeepFork = begin.end();
+        }
+        RewindRequest.Secured secured = begin.rewind().secured();
+        if (verdict != Verdict.REGISTERED || secured == null) {
+            return new Outcome.NotRegistered(verdict);
+        }
+        return advance(new ChainEvent.Frozen(new Rewind(
+                begin.rewind().base(),
+                begin.end(),
+                begin.placement().finality(),
+                secured.plan(),
+                secured.abandoned(),
+                secured.cut())));
     }
 
     private Outcome endBranch(Command.EndBranch end) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.RewindRequest;
 import tipfleet.protocol.ledger.Hash;
 
 /** From a feed to the coordinator node that last said that it leads. Other nodes only note that they hear the feed. */
@@ -43,13 +44,25 @@ public sealed interface FromFeed {
      * @param checkedSettled how many settled entries the feed has looked for the block in. A leader that has forgotten later
      *     ones cannot tell whether it is new
      * @param turn of a report on the head: the one that its publisher read in {@link ToFeed.Missing}, if it said
+     * @param rewind given if the block ends a branch that only a rewind can reach
      */
     record Register(
             BlockInfo block,
             PostTerms placement,
             long request,
             @Nullable Long checkedSettled,
-            @Nullable String turn) implements FromFeed {
+            @Nullable String turn,
+            @Nullable RewindRequest rewind)
+            implements FromFeed {
+        public Register(
+                BlockInfo block,
+                PostTerms placement,
+                long request,
+                @Nullable Long checkedSettled,
+                @Nullable String turn) {
+            this(block, placement, request, checkedSettled, turn, null);
+        }
+
         public Register(BlockInfo block, PostTerms placement) {
             this(block, placement, 0, null, null);
         }
@@ -59,7 +72,7 @@ public sealed interface FromFeed {
         }
 
         public Register numbered(long number) {
-            return new Register(block, placement, number, checkedSettled, turn);
+            return new Register(block, placement, number, checkedSettled, turn, rewind);
         }
     }
 }

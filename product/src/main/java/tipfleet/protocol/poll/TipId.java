@@ -22,7 +22,16 @@ public record TipId(long generation, long epoch, long height, Hash hash) {
                         tip.block().hash());
     }
 
-    /** False until the first block becomes the tip. */
+    /** Names no tip, because the fleet has left one branch and has not reached the end of the other. */
+    public static TipId rewinding(long generation) {
+        return new TipId(generation, 0, -1, NO_BLOCK);
+    }
+
+    public boolean isRewinding() {
+        return height < 0;
+    }
+
+    /** False until the first block becomes the tip, and while the fleet rewinds. */
     public boolean exists() {
         return epoch > 0;
     }

@@ -17,7 +17,8 @@ public sealed interface Confirmation {
                 "this replica cannot confirm the tip with the coordinator; retry on another"),
         NAME_IN_USE("name_in_use", "another process has this replica's id, or had it until just now; retry on another"),
         UNKNOWN_TIP("unknown_tip", "this replica has no snapshot of the block that was named as the tip; retry"),
-        LEAVING("shutting_down", "this replica is shutting down; retry on another");
+        LEAVING("shutting_down", "this replica is shutting down; retry on another"),
+        REWINDING("rewinding", "the ledger has had a deep fork, and the fleet is moving to its new branch; retry");
 
         private final String code;
         private final String message;

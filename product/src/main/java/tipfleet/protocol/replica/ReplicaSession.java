@@ -135,7 +135,7 @@ public final class ReplicaSession {
             tick(now);
             callback.accept(Refusal.CUT_OFF);
         } else if (!tip.exists()) {
-            callback.accept(Refusal.NO_TIP);
+            callback.accept(tip.isRewinding() ? Refusal.REWINDING : Refusal.NO_TIP);
         } else {
             confirm(tip.epoch(), tip.hash(), callback, now);
         }
@@ -166,7 +166,7 @@ public final class ReplicaSession {
     public void tick(long now) {
         Tip tip = chain.tip();
         boolean lostChoice = tip != null && !holdsTip() && tips.reach(tip.epoch());
-        if (holdings == null || leaving || lostChoice) {
+        if (holdings == null || leaving || lostChoice || chain.isCrossing()) {
             tips.clear();
         } else if (tip != null && holdsTip()) {
             tips.chosen(tip);
@@ -256,10 +256,11 @@ public final class ReplicaSession {
         effects.chainChanged(newestHeard);
     }
 
-    /** A chain that has settled more blocks since than it remembers cannot tell. */
+    /** A chain that has settled more blocks since than it remembers cannot tell. A rewind logs the tips that it gives up later. */
     private boolean lacks(Chain updated, Tip known) {
         long forgotten = updated.settledCount() - updated.recentSettled().size();
-        return forgotten <= newestHeard.chain().settledCount()
+        return updated.rewinds().equals(newestHeard.chain().rewinds())
+                && forgotten <= newestHeard.chain().settledCount()
                 && !updated.served().contains(known.block());
     }
 
@@ -296,6 +297,8 @@ public final class ReplicaSession {
             return nameInUse ? Refusal.NAME_IN_USE : Refusal.CUT_OFF;
         } else if (chain.tip() == null) {
             return Refusal.NO_TIP;
+        } else if (chain.isCrossing()) {
+            return Refusal.REWINDING;
         } else if (state == ReplicaState.BENCHED) {
             return Refusal.BENCHED;
         }

@@ -114,7 +114,7 @@ class ArchiveRecordsTest {
         }
         TipId started = new TipId(68, 5, 5, new Hash(0, 0, 0, 5));
         Bytes state = StateEncoding.encode(new ReplicatedState.Snapshot(
-                0, chain, started, RosterTable.Contents.EMPTY, List.of(), null, null, false, null));
+                0, chain, started, RosterTable.Contents.EMPTY, List.of(), null, null, false, null, false));
 
         assertThat(new StateEncoding().lineage(state))
                 .isEqualTo(new Lineage(

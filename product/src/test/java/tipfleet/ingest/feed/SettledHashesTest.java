@@ -202,6 +202,8 @@ class SettledHashesTest {
                 FeatureLevel.BASE,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 }

@@ -96,6 +96,7 @@ class LossReportsTest {
     }
 
     private LedgerView ledger(String turn) {
-        return new LedgerView(head, head, 0, 0, null, null, List.of(head), List.of(), List.of(), turn, null);
+        return new LedgerView(
+                head, head, 0, 0, null, null, List.of(head), List.of(), List.of(), turn, null, false, null);
     }
 }

@@ -27,6 +27,8 @@ class LostBlocksTest {
                 List.of(staged),
                 List.of(old.hash(), staged.hash(), head.hash()),
                 null,
+                null,
+                false,
                 null);
         LostBlocks lost = new LostBlocks(
                 new FleetSide(null, null, null, new PostedBlocks(), null, null, null),

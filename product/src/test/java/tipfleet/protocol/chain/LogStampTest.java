@@ -48,6 +48,8 @@ class LogStampTest {
                     chain.level(),
                     null,
                     null,
+                    null,
+                    null,
                     null);
         }
     }

@@ -690,6 +690,12 @@ class CoordinatorTest implements Effects {
     }
 
     @Override
+    public void endGeneration(long term) {}
+
+    @Override
+    public void readRewindPlan(Hash digest) {}
+
+    @Override
     public void pollTip() {}
 
     @Override

@@ -46,7 +46,8 @@ class PostCommandsTest {
     }
 
     private Command.RegisterBlock command(PostTerms placement, Member... replicas) {
-        return posts.command(new FromFeed.Register(chain.childOf(first), placement), chain.get(), List.of(replicas));
+        return (Command.RegisterBlock)
+                posts.command(new FromFeed.Register(chain.childOf(first), placement), chain.get(), List.of(replicas));
     }
 
     private static Member replica(ReplicaState state, long budgetBytes) {

@@ -114,6 +114,8 @@ class ArchivedLogTest {
                 FeatureLevel.BASE,
                 null,
                 null,
+                null,
+                null,
                 null);
         new LogPages(archive, remembering(lost, 0)).write(lost);
         ArchivedLog log = new ArchivedLog(archive, chain);

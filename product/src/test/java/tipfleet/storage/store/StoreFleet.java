@@ -247,7 +247,9 @@ final class StoreFleet implements AutoCloseable {
                 level,
                 null,
                 isHashed ? LogHash.EMPTY.plus(log) : null,
-                past);
+                past,
+                null,
+                null);
     }
 
     Ledger ledger() {

@@ -1,0 +1,25 @@
+package tipfleet.protocol.chain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rewind keeps of the settled log. The chain may have forgotten that part, so a feed reads it from the archive.
+ *
+ * @param recent the last entries that are kept, for the chain to remember
+ */
+public record LogCut(
+        long count, List<Settled> recent, @Nullable LogHash hash) {
+    /** A chain remembers at least this many, which always includes the start of the last page. */
+    public static final int REMEMBERED = Chain.RECENT_SETTLED;
+
+    public LogCut {
+        recent = List.copyOf(recent);
+    }
+
+    /** For a chain whose log ends with {@code kept} and then {@code removed}. */
+    public static LogCut of(Chain chain, List<Settled> kept, List<Settled> removed) {
+        LogHash whole = chain.logHash();
+        return new LogCut(chain.settledCount() - removed.size(), kept, whole == null ? null : whole.minus(removed));
+    }
+}
