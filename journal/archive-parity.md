@@ -28,4 +28,17 @@ in a cold JVM, reading them back alone 1.2 s, and rebuilding one 1.4 s. One repl
 scrub rebuilds the object once for everybody.
 
 **What is left.** A stripe with two bad objects protects none of its other blocks until those are restored. A backup copies parity and computes none, so its copy of
-old history is protected only after the scrub has been there.
+old history is protected only after the upgrade has added it.
+
+## History that earlier releases sealed
+
+At first the scrub added its parity, which left it bare for up to 30 days, and nothing said when that was over. Now `ParityBackfill` does, from feature level 1 on.
+
+| Where to keep its progress | Verdict |
+| --- | --- |
+| A height in the catalog | A backup or a restore would carry the claim along, whether or not the parity came too. It also needs the work done in order. |
+| Nowhere: each replica reads the headers of its own stripes | Every restart repeats half a million reads for each year, and no replica knows when the others are done. |
+| An empty object for each 4,096 heights, and one for the whole | **Chosen.** A year is four pages of a listing, and a finished fleet makes one look-up a replica every ten minutes. Backups leave them out, so a copy is checked again, by its headers. |
+
+A replica reads at most 25 MB/s, in pieces of 1 MiB with a rest after each, which by the figures above is a tenth of a core. Resting between stripes would have taken the whole core for 3 s at a time.
+By calculation, 240 replicas need a quarter of an hour for a day of full-size blocks, and 17 hours for a year. An idle replica joins in at another's stretch after a minute for each turn, and they take its stripes in random order.

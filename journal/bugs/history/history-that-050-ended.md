@@ -35,4 +35,15 @@ a catalog with a hash follows such catalogs, the publisher compares their block 
 **What stays.** No catalog has a part's checksum. A running replica that reads or downloads a part between the swap and the repair cannot tell. Nor is anything noticed if the backup is copied over the archive, leaving the fleet's newer
 catalogs, or if only runs that the backup had not yet sealed differ. To end that, the upgrade would have to cut all history again under names that cover its content, which reads 1.3 TB for each day of it.
 
-**Tests.** The cases of `PutBackTest` that name release 0.5.0, and `DroppedBlockTest.aPeerConfirmsOnlyItsOwnFinalBlocksAndOneThatServesMustAnswer`. `aRunningReplicaReadsNoRunOfALostHistoryBeforeTheRepair` is expected to fail.
+**So it is a stated limit, with an upgrade step.** It takes four things: a restore by 0.5.0, the same hashes posted again with other content, a backup kept from before that restore, and an operator who puts it in the place of the live archive.
+The promises cover an archive that is slow or away, and folders that go back. They do not cover one whose objects are exchanged for others that pass every check, which is a store that lies. Three remedies were weighed:
+
+| Remedy | Why not |
+| --- | --- |
+| After each read of such a run, look for an object that only the live archive has | It doubles the reads of old history, and a backup that is copied over the archive leaves that object in place. |
+| A checksum of each part in the catalog | The upgrade can only take it from the archive, so a swap before or during the upgrade is recorded as true. A year has over three million parts, and every replica holds the catalog. |
+| Cutting all history again | It is sound once it has ended, but every fleet would read all its blocks twice, and the case stays open until then. |
+
+None closes the case, and deleting those backups does. The changelog's upgrade steps say so. Any backup from after the fleet's last restore by 0.5.0 is safe.
+
+**Tests.** The cases of `PutBackTest` that name release 0.5.0, and `DroppedBlockTest.aPeerConfirmsOnlyItsOwnFinalBlocksAndOneThatServesMustAnswer`.

@@ -32,6 +32,7 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.repair.ParityBackfill;
 
 /**
  * An archive of any age: a {@link ComputedHistory}, under a real store that takes whatever a fleet writes. It keeps no state but its
@@ -74,6 +75,7 @@ final class ComputedArchive implements ObjectStore {
                 ArchiveKeys.block(tip.info().hash(), tip.info().digest()),
                 Bytes.read(tip.bytes(), tip.bytes().remaining()).array(),
                 TIMEOUT);
+        archive.put(ParityBackfill.ALL_DONE, new byte[0], TIMEOUT);
         long count = history.catalog.settledCount();
         List<Settled> last = LongStream.range(LogPage.start(count - 1), count)
                 .mapToObj(sequence -> history.blocks.settled(SyntheticLedger.FIRST_HEIGHT + sequence))

@@ -62,6 +62,11 @@ final class HistoryMetrics {
                 () -> (double) store.upkeep().unindexedBlocks());
         Metrics.gauge(
                 registry,
+                "tipfleet_history_unprotected_blocks",
+                "Sealed blocks that are not yet known to have parity in the archive.",
+                () -> (double) store.upkeep().unprotectedBlocks());
+        Metrics.gauge(
+                registry,
                 "tipfleet_history_trouble",
                 "1 while sealing, merging or refilling history fails; the log says why.",
                 () -> upkeep.hasTrouble() ? 1 : 0);

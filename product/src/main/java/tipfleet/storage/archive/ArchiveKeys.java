@@ -27,6 +27,7 @@ public final class ArchiveKeys {
     public static final String MEMBERS = "members/";
     public static final String RUNS = "runs/";
     public static final String PARITY = "parity/";
+    public static final String PROTECTED = "protected/1/";
     public static final String IMPORTS = "imports/";
 
     /** After a key, it names a second copy of that object. */

@@ -38,6 +38,7 @@ import tipfleet.storage.repair.ArchiveCollector;
 import tipfleet.storage.repair.ArchiveMender;
 import tipfleet.storage.repair.ArchiveScrubber;
 import tipfleet.storage.repair.LogUploader;
+import tipfleet.storage.repair.ParityBackfill;
 import tipfleet.storage.repair.ShortfallRepair;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
@@ -57,6 +58,7 @@ public final class HistoryJobs {
     private final ShortfallRepair repair;
     private final ArchiveCollector collector;
     private final ArchiveScrubber scrubber;
+    private final ParityBackfill parity;
     private final LogUploader pages;
     private final CatalogUpgrade upgrade;
     private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
@@ -90,6 +92,7 @@ public final class HistoryJobs {
                 new ArchiveMender(archive, catalogs, files, sealed, rebuilder, counters, history::duties);
         scrubber = new ArchiveScrubber(archived, timing, sealed, mender, history.adopted, history::duties);
         repair = new ShortfallRepair(local, archived, catalogs, files, timing, sealed, mender, scrubber, counters);
+        parity = new ParityBackfill(archive, archived, catalogs, files, mender, timing);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
         upgrade = new CatalogUpgrade(local, archive, catalogs);
         pages = new LogUploader(archive, standing, timing);
@@ -120,6 +123,14 @@ public final class HistoryJobs {
 
     public TaskStep backfill() throws IOException {
         return backfill.step(catalog(), duties());
+    }
+
+    public TaskStep addParity() throws IOException {
+        return parity.step(duties());
+    }
+
+    public long unprotectedBlocks() {
+        return parity.unprotectedBlocks();
     }
 
     public TaskStep refill() throws IOException {

@@ -5,8 +5,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -26,10 +28,15 @@ public final class ArchivedParity {
 
     static final int PIECE_BYTES = 1 << 20;
 
+    /** A request costs about as much processor time as this many bytes. */
+    private static final long REQUEST_BYTES = 250_000;
+
     private final ObjectStore archive;
     private final ArchivedBlocks blocks;
+    private final long bytesPerSecond;
 
-    ArchivedParity(ObjectStore archive) {
+    ArchivedParity(ObjectStore archive, long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
         this.archive = archive;
         blocks = new ArchivedBlocks(archive);
     }
@@ -59,13 +66,13 @@ public final class ArchivedParity {
         return keys;
     }
 
-    /** The stripes that have the block, going by their headers. */
-    List<Stripe> covering(BlockInfo block) throws IOException {
+    /** The stripes that have any of those blocks, going by their headers. */
+    List<Stripe> covering(List<BlockInfo> wanted) throws IOException {
         List<Stripe> stripes = new ArrayList<>();
-        for (String key : near(List.of(block))) {
+        for (String key : near(wanted)) {
             header(key)
                     .map(ParityHeader::stripe)
-                    .filter(stripe -> stripe.blocks().contains(block))
+                    .filter(stripe -> !Collections.disjoint(stripe.blocks(), wanted))
                     .ifPresent(stripes::add);
         }
         return stripes;
@@ -84,8 +91,15 @@ public final class ArchivedParity {
         long bytes = ParityHeader.length(stripe) + stripe.longestBytes();
         return scratch.withScratch(bytes, path -> {
             try (ParityDraft draft = new ParityDraft(stripe, path)) {
+                ArchivedBlocks.PieceSink paced = (position, piece) -> {
+                    draft.add(position, piece);
+                    LockSupport.parkNanos(1_000_000_000L
+                            * Math.max(REQUEST_BYTES, piece.length)
+                            * Math.min(stripe.readsAtOnce(), stripe.blocks().size())
+                            / bytesPerSecond);
+                };
                 List<BlockInfo> unsound = Parallel.filter(
-                        stripe.blocks(), stripe.readsAtOnce(), block -> !blocks.isSound(block, TIMEOUT, draft::add));
+                        stripe.blocks(), stripe.readsAtOnce(), block -> !blocks.isSound(block, TIMEOUT, paced));
                 if (!unsound.isEmpty()) {
                     return unsound;
                 }

@@ -50,10 +50,15 @@ public final class ProtectedBlocks {
     private final ArchivedParity parity;
 
     public ProtectedBlocks(ObjectStore archive) {
+        this(archive, Long.MAX_VALUE);
+    }
+
+    /** One that reads blocks for their parity no faster than that. */
+    public ProtectedBlocks(ObjectStore archive, long bytesPerSecond) {
         this.archive = archive;
         blocks = new ArchivedBlocks(archive);
         spares = blocks.spares();
-        parity = new ArchivedParity(archive);
+        parity = new ArchivedParity(archive, bytesPerSecond);
     }
 
     /**
@@ -77,7 +82,21 @@ public final class ProtectedBlocks {
         }
     }
 
-    /** Reads back the parity of those blocks, and writes it for any that has none, as in a segment that an earlier release sealed. */
+    /** Like {@link #protect}, for those that no parity object names. It fails if the store refuses to give one, which may be whole. */
+    public void complete(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
+        List<BlockInfo> bare = new ArrayList<>(sealed);
+        parity.covering(sealed).forEach(stripe -> bare.removeAll(stripe.blocks()));
+        protect(
+                bare,
+                block -> {
+                    boolean uploaded = originals.upload(block);
+                    ReadBack.throwIfRefused(archive, blocks.key(block), TIMEOUT);
+                    return uploaded;
+                },
+                scratch);
+    }
+
+    /** Reads back the parity of those blocks, and writes it for any that has none. */
     public Scrubbed scrub(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
         List<BlockInfo> bare = new ArrayList<>(sealed);
         long bytes = 0;
@@ -104,7 +123,7 @@ public final class ProtectedBlocks {
      */
     public void addSpare(BlockInfo block, Path file) throws IOException {
         try {
-            if (parity.covering(block).isEmpty()) {
+            if (parity.covering(List.of(block)).isEmpty()) {
                 spares.upload(block, file, TIMEOUT);
             }
         } catch (DamagedFileException | NoSuchFileException e) {
@@ -158,7 +177,7 @@ public final class ProtectedBlocks {
         if (spares.isSound(block, TIMEOUT)) {
             sources.add(spares.source(block, TIMEOUT));
         }
-        parity.covering(block).forEach(stripe -> sources.add(parity.rebuilt(block, stripe)));
+        parity.covering(List.of(block)).forEach(stripe -> sources.add(parity.rebuilt(block, stripe)));
         return sources;
     }
 

@@ -26,7 +26,7 @@ import tipfleet.storage.run.SizedRun;
 
 /**
  * Checks one sealed object of the archive, and mends it: from this disk, from its spare or parity, or from blocks. It logs and counts what
- * it finds. A check gives about how many bytes it read, and throws only if it cannot tell. One thread owns it.
+ * it finds. A check gives about how many bytes it read, and throws only if it cannot tell. Only one thread may have it cut a part again.
  */
 public final class ArchiveMender {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveMender.class);

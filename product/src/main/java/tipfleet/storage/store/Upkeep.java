@@ -88,6 +88,7 @@ public final class Upkeep {
                 new Task("seal", archiver::step),
                 new Task("merge", history::merge),
                 new Task("backfill", history::backfill),
+                new Task("parity", history::addParity),
                 new Task("events", () -> events.step(keeper.window().indexedBlocks())),
                 new Task("refill", this::refill),
                 new Task("upload", this::upload),
@@ -133,6 +134,11 @@ public final class Upkeep {
                 .mapToLong(kind -> Gap.heights(kind, catalog))
                 .max()
                 .orElse(0);
+    }
+
+    /** The sealed heights that may lack parity, since an earlier release sealed them. */
+    public long unprotectedBlocks() {
+        return history.unprotectedBlocks();
     }
 
     /** Keeps some room free, so that the next blocks need not wait for an eviction. */

@@ -247,6 +247,8 @@ class SmallDiskTest {
         ImportNode node = fleet.join(ROOM);
         fleet.grow(20, 1);
         fleet.assertProgress();
+        // Merges that are still due would free some room.
+        fleet.run(5);
         StoreUsage before = node.store.usage();
 
         fleet.post(fleet.head(), 1, ROOM + 1, PostTerms.HEAD);

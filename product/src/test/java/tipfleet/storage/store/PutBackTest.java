@@ -45,7 +45,6 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.search.PeerSearch;
 import tipfleet.storage.search.SlowReads;
-import tipfleet.testing.KnownIssue;
 
 /** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
 class PutBackTest {
@@ -480,15 +479,21 @@ class PutBackTest {
         assertNoOtherContentIsBelieved(corrected);
     }
 
+    /** The upgrade step for a fleet that release 0.5.0 has restored. */
     @Test
-    void aRunningReplicaReadsNoRunOfALostHistoryBeforeTheRepair() throws IOException {
-        putBack(upgradeAfterCorrectionUnderOneName());
-        fleet.stop("replica-1");
+    void aBackupFromAfterARestoreByRelease050MayTakeTheArchivesPlace() throws IOException {
+        var _ = upgradeAfterCorrectionUnderOneName();
+        backUp();
+        fleet.grow(6);
+        fleet.rest();
+        putBack();
         fleet.stop(ID);
         Folders.delete(StoreFolder.in(fleet.data(ID)).runs());
         fleet.start(ID);
 
-        KnownIssue.shows(() -> assertNoOtherContentIsBelieved(firstThatTheArchiveLacks()));
+        var _ = fleet.refusals(ID);
+        fleet.rest();
+        assertTheArchiveAloneGivesEveryAnswer();
     }
 
     @Test
