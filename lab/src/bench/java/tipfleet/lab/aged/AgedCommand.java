@@ -38,9 +38,6 @@ import tipfleet.storage.run.SizedRun;
         description =
                 "Count what queries cost over a computed archive of any age, or serve that archive to a real fleet (docs/aged.md).")
 final class AgedCommand implements Callable<Integer> {
-    /** The blocks of a past no larger than this are encoded at the start, in about a minute of one core. */
-    private static final long MOST_ENCODED_BYTES = 5_000_000_000L;
-
     private static final Duration IDLE_TIME = Duration.ofMinutes(30);
     private static final Duration MIX_TIME = Duration.ofSeconds(20);
 
@@ -62,6 +59,14 @@ final class AgedCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "By default two for each byte of a block, up to 50 million.")
     private Integer accounts;
+
+    @Option(
+            names = "--real-blocks",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description =
+                    "So much of the newest blocks are real files, which hosts can download. Each 5GB adds a minute of a core to the start.")
+    private long realBytes;
 
     @Option(names = "--seed", paramLabel = "N")
     private long seed = 1;
@@ -124,9 +129,8 @@ final class AgedCommand implements Callable<Integer> {
         if (2L * Long.BYTES * settings.accounts() > Runtime.getRuntime().maxMemory()) {
             throw new SetupException("each account takes 16 bytes of the heap; give it more, as with HEAP=8g");
         }
-        boolean wholeBlocks = settings.pastBlocks() * blockBytes <= MOST_ENCODED_BYTES;
-        ComputedHistory history =
-                SetupException.validated(() -> new ComputedHistory(settings, RunPolicy.DEFAULT, wholeBlocks));
+        ComputedHistory history = SetupException.validated(
+                () -> new ComputedHistory(settings, RunPolicy.DEFAULT, realBytes / blockBytes));
         describe(history);
         if (port == null) {
             measure(history);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,6 @@ import tipfleet.storage.archive.ArchiveRefusedException;
 import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
-import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.repair.ParityBackfill;
 
@@ -40,6 +40,7 @@ import tipfleet.storage.repair.ParityBackfill;
  */
 final class ComputedArchive implements ObjectStore {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int CHECKED_PIECE_BYTES = 1 << 20;
 
     private final ComputedHistory history;
     private final ObjectStore written;
@@ -126,10 +127,14 @@ final class ComputedArchive implements ObjectStore {
     public List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
             throws ArchiveAwayException {
         requests.add("list", prefix);
-        return Stream.concat(
-                        history.parts(prefix, Objects.requireNonNullElse(afterKey, ""))
-                                .limit(limit),
+        String after = Objects.requireNonNullElse(afterKey, "");
+        return Stream.of(
+                        history.parts(prefix, after).limit(limit),
+                        history.parity
+                                .list(prefix)
+                                .filter(object -> object.key().compareTo(after) > 0),
                         written.list(prefix, afterKey, limit, timeout).stream())
+                .flatMap(Function.identity())
                 .sorted(Comparator.comparing(StoredObject::key))
                 .limit(limit)
                 .toList();
@@ -164,15 +169,20 @@ final class ComputedArchive implements ObjectStore {
         written.close();
     }
 
-    /** Only a check of its digest reads so much of a block's start. That would find damage where there is none, so it is refused. */
+    /**
+     * Only a check of a digest reads a block in aligned pieces of 1 MiB. It is given the zeros that a computed block's digest is of, so
+     * a scrub does its usual work and finds no damage. A download would keep those zeros, so it is refused.
+     */
     private Optional<byte[]> compute(String key, long offset, int length) throws ArchiveRefusedException {
         Optional<ComputedFile> file = history.file(key);
-        if (file.isPresent()
-                && !history.blocks.areWhole()
-                && key.startsWith(ArchiveKeys.BLOCKS)
-                && offset == 0
-                && length >= ChunkDigests.CHUNK_BYTES) {
-            throw new ArchiveRefusedException("a computed block cannot be read whole", null);
+        if (offset % CHECKED_PIECE_BYTES == 0
+                && history.height(key).filter(history.blocks::isComputed).isPresent()) {
+            long size = file.orElseThrow().size();
+            if (length == Integer.MAX_VALUE) {
+                throw new ArchiveRefusedException("a computed block cannot be downloaded; see --real-blocks", null);
+            } else if (length == Math.min(CHECKED_PIECE_BYTES, size - offset)) {
+                return Optional.of(new byte[length]);
+            }
         }
         return file.map(found -> found.read(offset, length));
     }

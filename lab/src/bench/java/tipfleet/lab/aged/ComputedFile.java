@@ -7,6 +7,23 @@ public interface ComputedFile {
     /** Some bytes, and where in the file they begin. */
     record Piece(long position, ByteBuffer bytes) {}
 
+    /** Those bytes, and then zeros up to that size. */
+    static ComputedFile padded(byte[] start, long size) {
+        return new ComputedFile() {
+            @Override
+            public long size() {
+                return size;
+            }
+
+            @Override
+            public Piece pieceAt(long position) {
+                return position < start.length
+                        ? new Piece(0, ByteBuffer.wrap(start))
+                        : new Piece(position, ByteBuffer.allocate(1 << 16));
+            }
+        };
+    }
+
     long size();
 
     /** The piece that has the byte at that position. */

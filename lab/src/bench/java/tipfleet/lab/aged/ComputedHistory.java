@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -17,6 +19,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.blockfile.ComputedBlocks;
+import tipfleet.storage.parity.ComputedParity;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.ComputedParts;
@@ -26,9 +29,12 @@ import tipfleet.storage.run.SizedRun;
 
 /** The sealed objects of a {@link ComputedPast}, by their keys in an archive. Any thread may use it. */
 final class ComputedHistory {
+    private static final Pattern BLOCK_KEY = Pattern.compile(ArchiveKeys.BLOCKS + "../([0-9a-f]{64})\\.[0-9a-f]{64}");
+
     final LedgerSettings settings;
     final ComputedBlocks blocks;
     final ComputedParts parts;
+    final ComputedParity parity;
     final Catalog catalog;
 
     private final NavigableMap<String, SizedRun> byFolder = new TreeMap<>();
@@ -37,22 +43,32 @@ final class ComputedHistory {
             .weigher((Part _, ComputedFile file) -> ComputedParts.memoryBytes(file))
             .build();
 
-    ComputedHistory(LedgerSettings settings, RunPolicy policy, boolean wholeBlocks) {
+    ComputedHistory(LedgerSettings settings, RunPolicy policy, long realBlocks) {
         this.settings = settings;
-        blocks = new ComputedBlocks(settings, wholeBlocks);
+        blocks = new ComputedBlocks(settings, realBlocks);
+        parity = new ComputedParity(blocks);
         parts = new ComputedParts(settings, policy, blocks);
         catalog = AgedCatalog.of(settings, policy, parts, blocks);
         catalog.runs().forEach(each -> ArchivedRuns.folders(each.run()).forEach(folder -> byFolder.put(folder, each)));
     }
 
+    /** The height of the block whose file has that key. */
+    Optional<Long> height(String key) {
+        Matcher name = BLOCK_KEY.matcher(key);
+        return !name.matches()
+                ? Optional.empty()
+                : SyntheticName.of(Hash.of(HexFormat.of().parseHex(name.group(1))))
+                        .filter(block -> block.settings().equals(settings) && block.sequence() < 0)
+                        .map(block -> settings.pastHeight(block.sequence()));
+    }
+
     Optional<ComputedFile> file(String key) {
+        return part(key).or(() -> height(key).map(blocks::file)).or(() -> parity.file(key));
+    }
+
+    private Optional<ComputedFile> part(String key) {
         int nameAt = key.lastIndexOf('/') + 1;
         String name = key.substring(nameAt);
-        if (key.startsWith(ArchiveKeys.BLOCKS) && name.matches("[0-9a-f]{64}\\.[0-9a-f]{64}")) {
-            return SyntheticName.of(Hash.of(HexFormat.of().parseHex(name, 0, 2 * Hash.BYTES)))
-                    .filter(block -> block.settings().equals(settings) && block.sequence() < 0)
-                    .map(block -> blocks.file(settings.pastHeight(block.sequence())));
-        }
         return Optional.ofNullable(byFolder.get(key.substring(0, nameAt)))
                 .map(sized -> new Part(sized.run(), HexFormat.fromHexDigits(ArchiveKeys.original(name))))
                 .filter(part -> part.index() < part.run().partCount())

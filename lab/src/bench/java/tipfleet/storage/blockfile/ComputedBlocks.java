@@ -18,11 +18,12 @@ import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 
 /**
- * The files of a {@link ComputedPast}'s blocks, as far as queries read them: the header, the positions and the transactions. Zeros stand
- * in for a file's indexes, and its digest is made up, since a true one would take a pass over every byte.
+ * The files of a {@link ComputedPast}'s blocks. The newest may be real. The others are <i>computed</i> as far as queries read them: the
+ * header, the positions and the transactions. A true digest would take a pass over every byte, so theirs is that of as many zeros.
  */
 public final class ComputedBlocks {
     /** As in the synthetic ledger's files. */
@@ -37,10 +38,12 @@ public final class ComputedBlocks {
     /** The same in every block. */
     private final int[] positions;
 
+    private final Hash zerosDigest;
+    private final long lowestReal;
     private final List<BlockInfo> real;
 
-    /** With {@code whole}, the files are real ones. It then encodes each once, for its size and digest. */
-    public ComputedBlocks(LedgerSettings settings, boolean whole) {
+    /** So many of the newest files are real. It encodes each of those once, for its size and digest. */
+    public ComputedBlocks(LedgerSettings settings, long realBlocks) {
         past = new ComputedPast(settings);
         derived = new Derived(settings);
         Block sample = past.block(past.topHeight()).toBlock();
@@ -49,14 +52,16 @@ public final class ComputedBlocks {
         var _ = encoder.finish(sample);
         positions = encoder.positions;
         transactionBytes = Fields.size(sample.transactions().getFirst());
-        real = LongStream.rangeClosed(SyntheticLedger.FIRST_HEIGHT, whole ? past.topHeight() : 0)
+        zerosDigest = ChunkDigests.of(ByteBuffer.allocate((int) fileBytes())).root();
+        lowestReal = Math.max(SyntheticLedger.FIRST_HEIGHT, past.topHeight() + 1 - realBlocks);
+        real = LongStream.rangeClosed(lowestReal, past.topHeight())
                 .parallel()
                 .mapToObj(height -> encode(height).info())
                 .toList();
     }
 
-    public boolean areWhole() {
-        return !real.isEmpty();
+    public boolean isComputed(long height) {
+        return SyntheticLedger.FIRST_HEIGHT <= height && height < lowestReal;
     }
 
     public int position(int row) {
@@ -93,15 +98,10 @@ public final class ComputedBlocks {
     }
 
     public Settled settled(long height) {
-        if (!real.isEmpty()) {
-            return new Settled(
-                    height - SyntheticLedger.FIRST_HEIGHT,
-                    real.get((int) (height - SyntheticLedger.FIRST_HEIGHT)),
-                    false);
-        }
-        BlockHeader header = past.block(height).header();
-        return new Settled(
-                height - SyntheticLedger.FIRST_HEIGHT, new BlockInfo(header, fileBytes(), header.hash()), false);
+        BlockInfo block = isComputed(height)
+                ? new BlockInfo(past.block(height).header(), fileBytes(), zerosDigest)
+                : real.get((int) (height - lowestReal));
+        return new Settled(height - SyntheticLedger.FIRST_HEIGHT, block, false);
     }
 
     public ComputedFile file(long height) {
@@ -131,7 +131,8 @@ public final class ComputedBlocks {
         @Override
         public Piece pieceAt(long position) {
             int indexes = transactionsEnd() + FrameReader.OVERHEAD;
-            if (areWhole() && (position < Layout.FRAME_BYTES || position >= transactionsEnd())) {
+            if (!isComputed(block.header().height())
+                    && (position < Layout.FRAME_BYTES || position >= transactionsEnd())) {
                 return new Piece(0, encode(block.header().height()).bytes());
             } else if (position < Layout.FRAME_BYTES) {
                 var layout = new Layout(2, block.header(), transactionsEnd(), indexes, indexes, indexes, indexes);

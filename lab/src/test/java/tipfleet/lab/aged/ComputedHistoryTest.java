@@ -17,15 +17,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.synthetic.ComputedPast;
 import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.lab.synthetic.SyntheticLedger;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parity.ProtectedBlocks;
+import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalPart;
 import tipfleet.storage.run.CompactionFilter;
@@ -51,7 +57,7 @@ class ComputedHistoryTest {
             .withAccounts(1501)
             .withPastBlocks(126);
 
-    private final ComputedHistory history = new ComputedHistory(SETTINGS, POLICY, false);
+    private final ComputedHistory history = new ComputedHistory(SETTINGS, POLICY, 3);
     private final Shards shards = history.catalog.shards();
     private final Map<Long, byte[]> realBlocks = new HashMap<>();
 
@@ -69,6 +75,29 @@ class ComputedHistoryTest {
             assertThat(computed.position(row)).isEqualTo(real.position(row));
             assertThat(computed.transaction(real.position(row)).decode())
                     .isEqualTo(real.transaction(real.position(row)).decode());
+        }
+    }
+
+    @Test
+    void aScrubFindsEveryBlockAndItsParitySound() throws IOException {
+        var written = new FolderStore(folder.resolve("written"));
+        try (var archive = new ComputedArchive(history, written)) {
+            archive.found();
+            List<BlockInfo> blocks = LongStream.rangeClosed(SyntheticLedger.FIRST_HEIGHT, history.catalog.topHeight())
+                    .mapToObj(height -> history.blocks.settled(height).block())
+                    .toList();
+            for (BlockInfo block : blocks) {
+                assertThat(new ArchivedBlocks(archive).isSound(block, ArchivedRuns.TIMEOUT))
+                        .isTrue();
+            }
+            new ProtectedBlocks(archive)
+                    .scrub(blocks.subList(0, 123), ProtectedBlocks.Originals.NONE, ScratchFiles.in(folder));
+
+            assertThat(written.listAll(ArchiveKeys.PARITY, ArchivedRuns.TIMEOUT))
+                    .isEmpty();
+            assertThat(new ArchivedBlocks(archive)
+                            .download(blocks.get(123), folder.resolve("real"), ArchivedRuns.TIMEOUT))
+                    .isTrue();
         }
     }
 
