@@ -124,10 +124,14 @@ final class ChainDraft {
         root = new Chain.Root(base.height(), base.hash(), marks);
         tip = new Tip(before.epoch() + 1, base, base.height(), marks.with(past));
         rewind = frozen.afterCut();
+        Hash firstGivenUp = kept.firstRemoved() != null
+                ? kept.firstRemoved()
+                : before.tipBranch().get(before.branch(base.hash()).size()).hash();
         return new Rewound(
-                base.header(),
-                settledCount,
+                recentSettled.getLast(),
+                logHash,
                 settledCount + frozen.abandoned(),
+                firstGivenUp,
                 RewindRules.passedFinalized(before, base));
     }
 

@@ -1,18 +1,24 @@
 package tipfleet.protocol.chain;
 
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 
 /**
  * A rewind with which a generation began.
  *
- * @param base the last block that both branches share
- * @param firstAbandoned where the blocks that it gave up begin in the settled log. The archive had each of them before the cut
- * @param abandonedEnd where they end
+ * @param base the entry of the last block that both branches share
+ * @param logHash that of the log up to and including that entry, if the chain had one
+ * @param abandonedEnd where the blocks that it gave up end in the settled log. The archive had each of them before the cut
+ * @param firstGivenUp the base's child on the old branch
  * @param passedFinalized the {@code finalized} that had been served, if that was above the base
  */
 public record Rewound(
-        BlockHeader base,
-        long firstAbandoned,
+        Settled base,
+        @Nullable LogHash logHash,
         long abandonedEnd,
-        @Nullable Long passedFinalized) {}
+        Hash firstGivenUp,
+        @Nullable Long passedFinalized) {
+    public long firstAbandoned() {
+        return base.sequence() + 1;
+    }
+}
