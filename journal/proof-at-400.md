@@ -1,7 +1,7 @@
 # Two runs of thirty minutes at 400 replicas
 
 Outcome: disks and memory stay level and no answer was wrong. The wait is still eight times a bare server's, and follows the clients' hosts. Losing 60% of
-the replicas first overloaded the fleet for longer than the run lasted, and now does so for a minute. [Performance](../docs/performance.md) has the second run's figures.
+the replicas first overloaded the fleet for longer than the run lasted, and now does so for a minute. [Another entry](figures-of-0.5.0.md) has the second run's figures.
 
 | | First run, `1f08b2d` | Second run, `3a675f4` |
 | --- | --- | --- |

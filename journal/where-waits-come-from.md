@@ -67,7 +67,7 @@ pushing a block while it is still being posted had just made room for this.
 
 ## The gateway's host
 
-In [the long run](../docs/performance.md), every host noted its stolen time every 10 s. This is the median p99 of those windows, over the first 55 minutes:
+In [the long run](figures-of-0.5.0.md), every host noted its stolen time every 10 s. This is the median p99 of those windows, over the first 55 minutes:
 
 | Stolen from the client's host | under 0.5% | 0.5 to 2% | 2 to 4% | over 4% |
 | --- | --- | --- | --- | --- |
