@@ -57,8 +57,10 @@ final class OutsideFleet implements AutoCloseable {
         process.onExit().join();
     }
 
-    void restart(FleetFile.Node node) throws IOException {
-        processes.put(node.id(), start(node.id(), node.command()).toHandle());
+    void restart(FleetFile.Node node, List<String> launcher) throws IOException {
+        var command = new ArrayList<>(launcher);
+        command.addAll(node.command());
+        processes.put(node.id(), start(node.id(), command).toHandle());
     }
 
     @Override

@@ -101,7 +101,7 @@ final class PeakTrials implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             defaultValue = "100",
-            description = "Seconds with no quota. History is first sealed after 50.")
+            description = "Seconds with a whole core each. History is first sealed after 50.")
     private int warmUpSeconds;
 
     @Option(
@@ -150,9 +150,14 @@ final class PeakTrials implements Callable<Integer> {
             fleet = running;
             quotas = limits;
             ledger = followed;
+            for (FleetFile.Node replica : fleet.nodes(Role.REPLICA)) {
+                fleet.kill(replica);
+                fleet.restart(replica, quotas.launcher(replica.id()));
+            }
+            FollowedLedger.awaitServing(fleet.urls(Role.REPLICA));
             new Run(3000 * replicas, warmUpSeconds, CONNECTIONS_PER_REPLICA * replicas, List.of()).finish();
             for (FleetFile.Node replica : fleet.nodes(Role.REPLICA)) {
-                quotas.set(fleet.pid(replica), quota);
+                quotas.set(replica.id(), quota);
             }
             boolean met = true;
             for (Trial trial : trials) {
@@ -208,7 +213,7 @@ final class PeakTrials implements Callable<Integer> {
                 && run.longestLagMillis <= 5000;
     }
 
-    /** 60% of the replicas are killed, and started again after 20 s. They have no quota until they are ready, or they would take minutes. */
+    /** 60% of the replicas are killed, and started again after 20 s. They have a whole core until they are ready. */
     private boolean restart() throws Exception {
         int end = CALM_SECONDS + 70;
         double capacity = steadyCapacity();
@@ -218,11 +223,11 @@ final class PeakTrials implements Callable<Integer> {
         victims.parallelStream().forEach(fleet::kill);
         run.sleepUntil(CALM_SECONDS + 20);
         for (FleetFile.Node victim : victims) {
-            fleet.restart(victim);
+            fleet.restart(victim, quotas.launcher(victim.id()));
         }
         for (FleetFile.Node victim : victims) {
             FollowedLedger.awaitServing(List.of(victim.url()));
-            quotas.set(fleet.pid(victim), quota);
+            quotas.set(victim.id(), quota);
         }
         int back = run.second();
         run.finish().print();
@@ -353,6 +358,7 @@ final class PeakTrials implements Callable<Integer> {
         }
 
         void print() throws IOException {
+            System.out.println("second 0 is " + load.measuredFrom());
             System.out.printf(
                     "%,.0f hedges and %,.0f retries by the gateway%n",
                     gateways.rise("tipfleet_gateway_hedges_total"), gateways.rise("tipfleet_gateway_retries_total"));

@@ -95,7 +95,7 @@ final class ZoneLossTrials implements Callable<Integer> {
             description = "One a second.")
     private long blockBytes;
 
-    @Option(names = "--warm-up", defaultValue = "90", description = "Seconds with no quota.")
+    @Option(names = "--warm-up", defaultValue = "90", description = "Seconds with a whole core each.")
     private int warmUpSeconds;
 
     @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "Where to make the fleet's folder.")
@@ -124,16 +124,22 @@ final class ZoneLossTrials implements Callable<Integer> {
         Sandbox sandbox = Sandbox.enter();
         try (var scratch = Scratch.create(parent, 1000L * replicas * blockBytes);
                 var limits = new Quotas(Duration.ofMillis(10));
-                var running = LocalFleet.start(new FleetSettings(scratch.directory(), replicas, 5, 7000)
-                        .withOwnAddresses()
-                        .withZones(ZONES)
-                        .withFeeds(ZONES)
-                        .withGateways(ZONES)
-                        .withGateway("--threads", "1"));
+                var running = LocalFleet.start(
+                        new FleetSettings(scratch.directory(), replicas, 5, 7000)
+                                .withOwnAddresses()
+                                .withZones(ZONES)
+                                .withFeeds(ZONES)
+                                .withGateways(ZONES)
+                                .withGateway("--threads", "1"),
+                        node -> node.role() != Role.REPLICA);
                 var client = new ApiClient(running.credentials())) {
             fleet = running;
             quotas = limits;
             api = client;
+            for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
+                start(replica);
+            }
+            fleet.awaitListening();
             Publisher publisher = publishThrough("zone-0", new Results());
             try (var followed = FollowedLedger.of(urls(Role.GATEWAY), Duration.ofHours(1))) {
                 ledger = followed;
@@ -178,6 +184,7 @@ final class ZoneLossTrials implements Callable<Integer> {
         ClientDeadlines client = trial == Trial.HARSH ? ClientDeadlines.STANDARD : ClientDeadlines.WALLET;
         try (var _ = publishThrough(zone, results);
                 var run = start(rate, RETURN.to(), LoadSettings.DEFAULT_CONNECTIONS, client, results)) {
+            System.out.println("second 0 is " + run.measuredFrom());
             watchCalm(run);
             sleepUntil(run, LOSS.from());
             Undo cut = firewall.separate(lost, trial.isLossy() ? FaultKind.LOSSY : FaultKind.ISOLATE);
@@ -188,7 +195,7 @@ final class ZoneLossTrials implements Callable<Integer> {
             for (LocalNode node : trial == Trial.WIPED ? lost : List.<LocalNode>of()) {
                 node.kill();
                 Folders.delete(node.data());
-                node.start();
+                start(node);
             }
             cut.run();
             limit(lost.stream().filter(node -> node.role() == Role.REPLICA).toList());
@@ -233,11 +240,15 @@ final class ZoneLossTrials implements Callable<Integer> {
         }
     }
 
-    /** A replica gets its quota once it serves, or it would take minutes to start. */
+    private void start(LocalNode node) throws IOException {
+        List<String> launcher = node.role() == Role.REPLICA ? quotas.launcher(node.id()) : List.of();
+        node.start(process -> process.command().addAll(0, launcher));
+    }
+
     private void limit(List<LocalNode> nodes) throws IOException, InterruptedException {
         for (LocalNode replica : nodes) {
             FollowedLedger.awaitServing(List.of(replica.url()));
-            quotas.set(replica.pid(), quota);
+            quotas.set(replica.id(), quota);
         }
     }
 
@@ -270,10 +281,10 @@ final class ZoneLossTrials implements Callable<Integer> {
 
     private static void print(LoadReport report) {
         System.out.println(
-                "         answered  failed  retried  p50 ms  p99 ms  p99.9 ms  tip lag p50, longest ms  longest post ms");
+                "         answered  failed  retried  p50 ms  p99 ms  p99.9 ms  tip lag p50, longest ms  longest post ms  begun late");
         for (LoadReport.Summary part : report.parts()) {
             System.out.printf(
-                    "%-7s %9d %7d %8d %7.1f %7.1f %9.1f %12.0f %11.0f %16.0f%n",
+                    "%-7s %9d %7d %8d %7.1f %7.1f %9.1f %12.0f %11.0f %16.0f %11d%n",
                     part.range().name(),
                     part.count(Count.ANSWERED),
                     part.count(Count.FAILED),
@@ -283,7 +294,8 @@ final class ZoneLossTrials implements Callable<Integer> {
                     part.worstP999().millis(),
                     part.tipLag().p50Millis(),
                     part.tipLag().maxMillis(),
-                    part.postTime().maxMillis());
+                    part.postTime().maxMillis(),
+                    part.count(Count.LATE));
         }
         System.out.println("p99 of each second: "
                 + report.seconds().stream()
