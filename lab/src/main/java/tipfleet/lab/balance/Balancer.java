@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Balancer {
     private static final long PROBE_EVERY_MICROS = 50_000;
-    private static final long SILENCE_MICROS = 1_000_000;
+
+    /** A server that answers may still want no requests, as a gateway in a lossy zone does. */
+    private static final long ROUTINE_PROBE_MICROS = 1_000_000;
 
     /** A new connection finds a healed network sooner than an old one, which has been backing off. */
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -102,16 +104,13 @@ public final class Balancer {
         target.suspect = true;
     }
 
-    /**
-     * Times the exchanges, and checks the health of replicas that are out of the rotation, or that traffic
-     * has told nothing about lately. Call it every few milliseconds.
-     */
+    /** Times the exchanges, and sends the health checks that are due. Call it every few milliseconds. */
     public void sweep(long nowMicros) {
         exchanges.sweep(nowMicros);
         probes.sweep(nowMicros);
         for (Target target : targets) {
-            boolean unknown = !target.inRotation || target.suspect || nowMicros - target.heardMicros > SILENCE_MICROS;
-            if (unknown && nowMicros - target.probedMicros >= PROBE_EVERY_MICROS && !target.probing) {
+            long everyMicros = target.inRotation && !target.suspect ? ROUTINE_PROBE_MICROS : PROBE_EVERY_MICROS;
+            if (nowMicros - target.probedMicros >= everyMicros && !target.probing) {
                 target.probing = true;
                 target.suspect = false;
                 target.probedMicros = nowMicros;

@@ -34,6 +34,8 @@ final class FakeReplica implements AutoCloseable {
         HANGING_UP,
         /** Passes its health check, and refuses any query. */
         OVERLOADED,
+        /** Fails its health check, and answers any query. */
+        UNREADY,
         /** Reports failed payments as successes. */
         LYING
     }
@@ -84,7 +86,7 @@ final class FakeReplica implements AutoCloseable {
             refusal.headers().set("Retry-After", 1);
             channel.writeAndFlush(refusal);
         } else if (path.equals("/health/ready")) {
-            channel.writeAndFlush(response(200, "{}"));
+            channel.writeAndFlush(response(now == Mood.UNREADY ? 503 : 200, "{}"));
         } else if (now == Mood.HANGING_UP) {
             channel.close();
         } else {

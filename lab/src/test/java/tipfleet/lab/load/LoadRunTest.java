@@ -82,6 +82,23 @@ class LoadRunTest {
     }
 
     @Test
+    void aServerThatTurnsUnreadyLeavesTheRotationThoughItAnswers() throws Exception {
+        var patience = new ClientDeadlines(PATIENT.attempt(), PATIENT.attempt(), PATIENT.request(), false);
+
+        LoadReport report = runUntilDone(settings(600, patience, null), () -> {
+            awaitAnswers(second, 20);
+            second.mood = Mood.UNREADY;
+            await().atMost(PATIENT.request()).until(() -> {
+                int before = second.answers.get();
+                awaitAnswers(first, 100);
+                return second.answers.get() == before;
+            });
+        });
+
+        assertThat(report.whole().counts()).doesNotContainKeys(Count.FAILED, Count.REFUSED);
+    }
+
+    @Test
     void whenEveryReplicaRefusesEveryScheduledRequestStillCountsAsAnInfiniteWait() throws Exception {
         var hasty = new ClientDeadlines(Duration.ofMillis(100), Duration.ofMillis(200), Duration.ofMillis(200));
 
