@@ -63,7 +63,7 @@ public final class Forwarder implements Backend {
 
     @Override
     public boolean ready() {
-        return replicas.anyServes() && proofs.lastTip() != null && !replicas.standsAside();
+        return replicas.isReady() && proofs.lastTip() != null && !replicas.standsAside();
     }
 
     @Override

@@ -53,9 +53,9 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Refusals that say that the fleet lacks time. Asking again only might help, as a hedge might. */
-    private static final Set<String> LACK_OF_TIME =
-            Set.of(Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code());
+    /** Refusals whose cause the other replicas are likely to share. Asking again only might help, as a hedge might. */
+    private static final Set<String> FLEET_WIDE = Set.of(
+            Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code(), Refusals.INDEXING.code());
 
     private final Call call;
     private final Recipient recipient;
@@ -219,7 +219,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             return;
         }
         boolean extra = !attempts.isEmpty();
-        ReplicaLink link = extra && !forwarder.budget.canPay(!lacksTime()) ? null : chooseForRetry(nowNanos, mayRepeat);
+        ReplicaLink link =
+                extra && !forwarder.budget.canPay(!causeIsFleetWide()) ? null : chooseForRetry(nowNanos, mayRepeat);
         if (link == null) {
             forwarder.watch(this);
             return;
@@ -340,17 +341,17 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         lastRefusal = null;
     }
 
-    private boolean lacksTime() {
-        return lastRefusal != null && LACK_OF_TIME.contains(lastRefusal.code());
+    private boolean causeIsFleetWide() {
+        return lastRefusal != null && FLEET_WIDE.contains(lastRefusal.code());
     }
 
-    /** While replicas serve, their lack of time is the cause that the client is told. */
+    /** While replicas serve, the client is told a cause that they share. */
     private Refused noAnswer() {
         Refused none = Refusals.NO_REPLICA;
         if (lastRefusal == null) {
             return attempts.isEmpty() && forwarder.pool.serving() > 0 ? Refusals.FLEET_FULL : none;
         }
-        String code = lacksTime() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
+        String code = causeIsFleetWide() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
         return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");
     }
 
@@ -481,7 +482,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             link.rest(cost(), nowNanos - sentNanos, nowNanos);
             boolean lacksHistory = refused.code().equals(Refusals.NO_HISTORY.code());
             if (costly) {
-                patientSinceNanos = lacksTime() && !lacksHistory ? arrivedNanos : nowNanos;
+                patientSinceNanos = causeIsFleetWide() && !lacksHistory ? arrivedNanos : nowNanos;
             }
             if (costly && lacksHistory) {
                 deadlineNanos = Math.clamp(

@@ -17,7 +17,7 @@ import tipfleet.serving.link.ReplicaLink;
 
 /**
  * One event loop's links to the replicas of the gateway's share. That loop owns it, so a call never changes threads. Any
- * thread may ask for {@link #serving}, {@link #queued} and {@link #health}.
+ * thread may ask for {@link #serving}, {@link #isReady}, {@link #queued} and {@link #health}.
  */
 final class ReplicaPool implements AutoCloseable {
     /** A replica that is not ready is asked again this often, in a small fleet. It also says so by itself at each new tip. */
@@ -30,6 +30,9 @@ final class ReplicaPool implements AutoCloseable {
 
     /** A new link has this long to open before it counts against its share. */
     private static final long DIALLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After a partition, links connect within this time of each other: an attempt's 1 s, and the longest pause before the next. */
+    static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** Warm replicas' speeds differ by less than this factor. */
     private static final int USUAL_SPREAD = 3;
@@ -57,6 +60,8 @@ final class ReplicaPool implements AutoCloseable {
     private LedgerStatus ledger = LedgerStatus.FOLLOWED;
 
     private int level = FeatureLevel.BASE;
+    private long noneServedNanos;
+    private volatile boolean ready;
     private volatile int serving;
     private volatile int queued;
     private volatile Health health = Health.WELL;
@@ -64,6 +69,7 @@ final class ReplicaPool implements AutoCloseable {
     ReplicaPool(ReplicaSet set, EventLoop loop) {
         this.set = set;
         pacer = new LinkPacer(loop, set.clock);
+        noneServedNanos = set.clock.getAsLong();
     }
 
     /** The gateway's present share. The other methods describe the one that this returned last. */
@@ -135,6 +141,14 @@ final class ReplicaPool implements AutoCloseable {
         return serving;
     }
 
+    /**
+     * Whether a balancer should send requests. After a time with no replica it waits for most links to connect, or the first replica
+     * would get a whole zone's load.
+     */
+    boolean isReady() {
+        return ready;
+    }
+
     Health health() {
         return health;
     }
@@ -194,11 +208,13 @@ final class ReplicaPool implements AutoCloseable {
         while (openByCell.size() < share.cellParts().size()) {
             openByCell.add(new ArrayList<>());
         }
+        int unconnected = 0;
         int dialling = 0;
         int withRoom = 0;
         int waiting = 0;
         bestCallsPerSecond = 1;
         for (ReplicaLink link : links) {
+            unconnected += link.isConnected() ? 0 : 1;
             if (link.isServing(nowNanos)) {
                 open.add(link);
                 if (isNear(link)) {
@@ -223,10 +239,13 @@ final class ReplicaPool implements AutoCloseable {
                 .mapToInt(ReplicaLink::level)
                 .min()
                 .orElse(level);
+        ready = !open.isEmpty() && (ready || isFew(unconnected) || nowNanos - noneServedNanos > RECONNECT_NANOS);
         serving = open.size();
         queued = waiting;
         saturated = withRoom == 0;
-        if (!open.isEmpty()) {
+        if (open.isEmpty()) {
+            noneServedNanos = nowNanos;
+        } else {
             set.sawServing(nowNanos);
         }
         health = isFew(open.size() + dialling)

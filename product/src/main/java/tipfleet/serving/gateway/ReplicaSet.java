@@ -106,8 +106,8 @@ final class ReplicaSet implements AutoCloseable {
         return pools.stream().mapToInt(ReplicaPool::queued).sum();
     }
 
-    boolean anyServes() {
-        return pools.stream().anyMatch(pool -> pool.serving() > 0);
+    boolean isReady() {
+        return pools.stream().anyMatch(ReplicaPool::isReady);
     }
 
     void sawServing(long nowNanos) {

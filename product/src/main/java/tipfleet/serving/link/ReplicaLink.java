@@ -144,6 +144,10 @@ public final class ReplicaLink implements AutoCloseable {
         return replicaId;
     }
 
+    public boolean isConnected() {
+        return channel != null;
+    }
+
     /** Whether the link is open, and the replica has last said that it is ready. */
     public boolean isReady() {
         return status.ready();

@@ -28,6 +28,7 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.OlderNetworks;
 import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
@@ -66,6 +67,19 @@ class GatewayTest {
         first.mood = mood;
 
         assertAllComeFromSecond();
+    }
+
+    @Test
+    void afterAnOutageItIsNotReadyUntilItsOtherLinksHaveHadTimeToConnect() {
+        second.close();
+        first.mood = Mood.UNREADY;
+        eventually().until(() -> front.send(get("/health/ready")).status() == 503);
+
+        long backNanos = front.clock.getAsLong();
+        first.mood = Mood.ANSWERING;
+        eventually().until(() -> front.send(get("/health/ready")).status() == 200);
+
+        assertThat(front.clock.getAsLong() - backNanos).isGreaterThan(ReplicaPool.RECONNECT_NANOS / 3);
     }
 
     @Test
@@ -290,14 +304,15 @@ class GatewayTest {
         assertThat(front.metric("replicas_ready")).isEqualTo(2);
     }
 
-    @Test
-    void refusalKeepsItsCauseWhileReplicasServe() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"history_unavailable", "indexing"})
+    void refusalKeepsItsCauseWhileReplicasServe(String code) throws IOException {
         for (ScriptedReplica replica : List.of(first, second)) {
-            replica.refusal = Refusals.NO_HISTORY;
+            replica.refusal = new Refused(code, "retry");
             replica.mood = Mood.REFUSING;
         }
 
-        assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo("history_unavailable");
+        assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo(code);
     }
 
     @Test
@@ -480,19 +495,23 @@ class GatewayTest {
     void firstCostlyCallOfAnOutageDoesNotWaitForTheArchiveTwice() throws Exception {
         onlyFirst();
         first.mood = Mood.WORKING;
-        second.mood = Mood.COSTLY;
+        // The two are never ready together, so that a hiccup of this machine cannot add a hedge to the count.
+        second.mood = Mood.UNREADY;
+        front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
+        eventually().until(() -> second.links() == THREADS);
         try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
             eventually().until(first::isKeepingACall);
             first.callKeptCostly();
-            front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
-            front.awaitReady(2);
 
+            first.mood = Mood.UNREADY;
             first.refuseKept(Refusals.NO_HISTORY);
+            front.awaitReady(0);
+            second.mood = Mood.COSTLY;
             front.clock.sleep(Duration.ofSeconds(2).toNanos());
             second.answerKept();
 
             assertThat(client.read().at("/error/code")).isEqualTo("history_unavailable");
-            assertThat(second.calls).hasPositiveValue();
+            assertThat(second.calls).hasValue(1);
         }
     }
 
