@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Loops;
@@ -14,6 +15,7 @@ public final class ProofQueue {
     private static final Refused UNREACHABLE =
             new Refused("coordinator_unreachable", "this gateway cannot reach most coordinator nodes; retry");
     private static final Refused NO_TIP = new Refused("no_tip", "no block has become the tip yet; retry");
+    private static final Refused REWINDING = new Refused(Refusal.REWINDING.code(), Refusal.REWINDING.message());
 
     /** Hears one of the two, on the loop, within a second, and never before {@link #await} has returned. */
     public interface Waiter {
@@ -64,7 +66,7 @@ public final class ProofQueue {
             if (tip != null && tip.exists()) {
                 waiter.proved(tip);
             } else {
-                waiter.unproved(tip == null ? UNREACHABLE : NO_TIP);
+                waiter.unproved(tip == null ? UNREACHABLE : tip.isRewinding() ? REWINDING : NO_TIP);
             }
         }
         hasWaiters = !queue.isEmpty();

@@ -190,6 +190,8 @@ class GatewayTest {
             assertThat(client.get("/health/ready").status()).isEqualTo(503);
             front.tip = () -> TipId.of(1, null);
             assertThat(client.get("/v1/tip").at("/error/code")).isEqualTo("no_tip");
+            front.tip = () -> TipId.rewinding(2);
+            assertThat(client.get("/v1/tip").at("/error/code")).isEqualTo("rewinding");
         }
     }
 
