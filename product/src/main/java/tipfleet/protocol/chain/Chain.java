@@ -317,9 +317,12 @@ public record Chain(
 
     /** The blocks that may become the next tip, oldest first: those on the head's branch that have been the head since the tip was. */
     public List<Registered> successors() {
+        if (isFrozen()) {
+            return List.of();
+        }
         long tipOrder = tipOrder();
         return headBranch().stream()
-                .filter(entry -> entry.order() > tipOrder && !isFrozen())
+                .filter(entry -> entry.order() > tipOrder)
                 .filter(entry -> !entry.skipped())
                 // Release 0.5.0 could register a first block at any height, so its chains may hold one that is too low.
                 .filter(entry -> tip == null || entry.height() > tip.finalHeight())
