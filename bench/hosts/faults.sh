@@ -1,10 +1,7 @@
 # shellcheck shell=bash disable=SC2154
 # The faults of a benchmark on many hosts. Each host makes those that fall on its own node. Sourced by `host`.
 
-note() {
-  local name=${id/client/gateway}
-  echo "$EPOCHREALTIME $1 ${name/store/archive}" >>"$results/faults.part"
-}
+note() { echo "$EPOCHREALTIME $1 ${id/store/archive}" >>"$results/faults.part"; }
 
 stall() {
   curl -sS -m 5 -o /dev/null --cacert "$credentials/ca.pem" --cert-type P12 --cert "$credentials/host.p12:tipfleet" \
@@ -39,11 +36,17 @@ fault() {
   local leader_zone
   if [[ $target == leader-zone ]]; then
     # Every host must have asked before the first one stops.
-    sleep_until $((start + after - 3))
+    sleep_until $((start + after - 8))
     leader_zone=$(zone_of_leader)
   fi
   sleep_until $((start + after))
   targeted "$target" || return 0
+  if [[ $kind == lose ]]; then
+    signal STOP
+    note pause
+    sleep $((seconds - 1))
+    kind=wipe after=$((after + seconds - 1)) seconds=1
+  fi
   case $kind in
     kill | wipe | replace) stop ;;
     pause) signal STOP ;;
@@ -64,5 +67,6 @@ fault() {
 begin_fault_log() {
   echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} clock-error-ms=$clock_error_ms"
   for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done
-  for i in "${!clients[@]}"; do echo "node gateway-$i http://${clients[i]}:$port"; done
+  for i in "${!gateways[@]}"; do echo "node gateway-$i http://${gateways[i]}:$port"; done
+  for i in "${!feeds[@]}"; do echo "node feed-$i ${feeds[i]}"; done
 }
