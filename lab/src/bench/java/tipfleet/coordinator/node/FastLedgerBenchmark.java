@@ -2,7 +2,6 @@ package tipfleet.coordinator.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,23 +9,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
-import tipfleet.lab.fleet.DelayProxy;
+import tipfleet.lab.bench.DistantArchive;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
-import tipfleet.storage.archive.ArchiveLocation;
-import tipfleet.storage.archive.Minio;
 
 /**
  * Times the tip of a fast ledger at three real coordinator nodes, with hollow replicas and a slow MinIO.
@@ -51,19 +46,9 @@ public final class FastLedgerBenchmark {
 
     public static void main(String[] args) throws Exception {
         Path folder = Files.createDirectories(Path.of(args[0]));
-        Random tail = new Random(2);
-        try (Minio minio = new Minio(folder.resolve("minio"));
-                DelayProxy slow = new DelayProxy(
-                        new Endpoint("127.0.0.1", minio.endpoint().getPort()),
-                        () -> 0,
-                        () -> tail.nextInt(20) == 0 ? tail.nextInt(25, 300) : 25);
+        try (DistantArchive archive = new DistantArchive(folder.resolve("minio"));
                 HollowFleet fleet = new HollowFleet(
-                        FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 3)
-                                .withArchive(ArchiveLocation.s3(
-                                        "s3://" + Minio.BUCKET,
-                                        URI.create("http://" + slow.endpoint),
-                                        "us-east-1",
-                                        minio.keys())),
+                        FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 3).withArchive(archive.location()),
                         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
                         LocalNode::start)) {
             new FastLedgerBenchmark(fleet).run(Integer.parseInt(args[1]));
@@ -120,8 +105,7 @@ public final class FastLedgerBenchmark {
     private void publish(int forkDepth) {
         for (HollowReplica replica : fleet.replicas) {
             if (random.nextInt(1_000) <= forkDepth) {
-                replica.stuck = true;
-                CompletableFuture.delayedExecutor(1_500, MILLISECONDS).execute(() -> replica.stuck = false);
+                replica.stall();
             }
         }
         branch.subList(branch.size() - forkDepth, branch.size()).clear();

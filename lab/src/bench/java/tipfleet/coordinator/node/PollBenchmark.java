@@ -2,14 +2,9 @@ package tipfleet.coordinator.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,41 +15,37 @@ import org.HdrHistogram.Recorder;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReplicaState;
-import tipfleet.protocol.chain.Endpoint;
-import tipfleet.protocol.roster.ReplicaAddresses;
-import tipfleet.protocol.roster.Roster;
-import tipfleet.protocol.roster.RosterEntry;
-import tipfleet.protocol.roster.Site;
 import tipfleet.runtime.authority.ClusterFolder;
 import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.Role;
+import tipfleet.runtime.control.RosterLinks;
 import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.net.Network;
-import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.FleetId;
 
 /**
- * Times the wait for a proof at many hollow fronts, which poll three real coordinator nodes under TLS.
+ * Times the wait for a proof at many hollow fronts, which poll five real coordinator nodes under TLS. The fleet has three zones and 400 hollow
+ * replicas, and gets a block every 2 s. At the end a zone falls silent, with its mergers, the leader and another node.
  *
- * <p>Arguments: an empty folder, {@code GATEWAY} or {@code REPLICA}, how many of them, and each one's requests a second. Gateways get 400
- * idle replicas to choose their mergers from.
+ * <p>Arguments: an empty folder, {@code GATEWAY} or {@code REPLICA}, how many of them are asked, and each one's requests a second.
  */
 public final class PollBenchmark {
-    private static final int IDLE_REPLICAS = 400;
-    private static final Duration WINDOW = Duration.ofSeconds(10);
-    private static final int WINDOWS = 5;
+    private static final int REPLICAS = 400;
+    private static final int ZONES = 3;
 
-    private final LocalFleet fleet;
-    private final EventLoopGroup loops =
-            Transport.eventLoops("fronts", Math.max(4, Runtime.getRuntime().availableProcessors() / 2));
-    private final List<HollowFront> fronts = new ArrayList<>();
-    private final List<RosterEntry> replicas = new ArrayList<>();
+    /** One process makes all their TLS handshakes, and more would time out on a small machine. */
+    private static final int JOINING_TOGETHER = 50;
+
+    private static final Duration WINDOW = Duration.ofSeconds(10);
+    private static final Duration BLOCK_INTERVAL = Duration.ofSeconds(2);
+
+    private final HollowFleet fleet;
     private final Recorder waits = new Recorder(2);
+    private final Recorder lateness = new Recorder(2);
     private final LongAdder refused = new LongAdder();
 
-    private PollBenchmark(LocalFleet fleet) {
+    private PollBenchmark(HollowFleet fleet) {
         this.fleet = fleet;
     }
 
@@ -65,74 +56,91 @@ public final class PollBenchmark {
         cluster.issue(host);
         cluster.save();
         Files.move(cluster.folder(host), FleetFile.credentials(Files.createDirectory(folder.resolve("fleet"))));
-        try (LocalFleet fleet = LocalFleet.open(FleetSettings.onFreePorts(folder.resolve("fleet"), 1, 3))) {
+        FleetSettings settings =
+                FleetSettings.onFreePorts(folder.resolve("fleet"), 1, 5).withZones(ZONES);
+        try (LocalFleet local = LocalFleet.open(settings)) {
             FleetId id = FleetId.random();
-            for (LocalNode node : fleet.nodes(Role.COORDINATOR)) {
-                CoordinatorNode.format(node.data(), fleet.credentials().cluster(), id, node.id(), fleet.coordinators());
-                node.start();
+            for (LocalNode node : local.nodes(Role.COORDINATOR)) {
+                CoordinatorNode.format(node.data(), local.credentials().cluster(), id, node.id(), local.coordinators());
             }
+        }
+        // No thread has the fronts of two zones.
+        int threads = ZONES * Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+        try (HollowFleet fleet = new HollowFleet(settings, threads, LocalNode::start)) {
             new PollBenchmark(fleet).run(Role.valueOf(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         }
     }
 
-    private void run(Role role, int count, int rate) throws InterruptedException {
-        IntStream.range(0, count).forEach(_ -> add(role));
-        IntStream.range(0, role == Role.GATEWAY ? IDLE_REPLICAS : 0).forEach(_ -> add(Role.REPLICA));
-        Roster roster = new Roster(1, replicas);
-        fronts.forEach(front -> front.merged.rosterChanged(roster));
-        Thread.sleep(WINDOW);
-        fronts.subList(0, count).forEach(front -> keepAsking(front, rate, System.nanoTime()));
-        for (int window = 0; window < WINDOWS; window++) {
-            measure();
+    private void run(Role role, int count, int rate) throws Exception {
+        while (fleet.replicas.size() < Math.max(count, REPLICAS)) {
+            fleet.addReplicas(JOINING_TOGETHER);
+            fleet.advance();
+        }
+        List<HollowFront> fronts = IntStream.range(0, count)
+                .mapToObj(number -> role == Role.REPLICA ? fleet.replicas.get(number).front : gateway(number))
+                .toList();
+        fleet.advance();
+        for (HollowFront front : fronts) {
+            keepAsking(front, rate, System.nanoTime());
+            Thread.sleep(WINDOW.dividedBy(count));
+        }
+        for (String window : List.of("warming", "warming", "calm", "calm", "calm")) {
+            measure(window);
+        }
+        LocalNode leader = fleet.leader();
+        Runnable thaw = fleet.freeze(number -> number % ZONES == 0);
+        try {
+            leader.pause();
+            fleet.others(leader).getFirst().pause();
+            measure("loss");
+            measure("away");
+        } finally {
+            thaw.run();
         }
     }
 
-    private void add(Role role) {
-        String name = role + "-" + fronts.size();
-        Network network = new Network(fleet.credentials(), "127.0.0.1", "127.0.0.1", "zone-" + fronts.size() % 3);
-        HollowFront front = new HollowFront(role, name, network, loops.next(), fleet.coordinators());
-        fronts.add(front);
-        if (role == Role.REPLICA) {
-            var port = Transport.bind(
-                    front.loop,
-                    network.listenAddress(0),
-                    channel -> channel.pipeline().addLast(new QueryPort(front)));
-            Endpoint queries = network.advertised(((InetSocketAddress) port.localAddress()).getPort());
-            replicas.add(new RosterEntry(
-                    name,
-                    1,
-                    ReplicaState.SERVING,
-                    new ReplicaAddresses(queries, queries, queries),
-                    new Site(network.zone(), 0),
-                    1));
+    private HollowFront gateway(int number) {
+        Network network = fleet.networkOf(number);
+        HollowFront front =
+                new HollowFront(Role.GATEWAY, "gateway-" + number, network, fleet.loopOf(number), fleet.seats);
+        RosterLinks.start(network, front.loop, fleet.seats, front.merged::rosterChanged);
+        return front;
+    }
+
+    /** A thread that is late finds all the requests that have come meanwhile, as it would on its sockets. */
+    private void keepAsking(HollowFront front, int rate, long firstDueNanos) {
+        long nextNanos = firstDueNanos;
+        for (long now = System.nanoTime(); nextNanos <= now; ) {
+            long dueNanos = nextNanos;
+            lateness.recordValue(now - dueNanos);
+            front.request(tip -> {
+                waits.recordValue(System.nanoTime() - dueNanos);
+                refused.add(tip == null ? 1 : 0);
+            });
+            nextNanos += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate);
         }
+        long dueNanos = nextNanos;
+        front.loop.schedule(() -> keepAsking(front, rate, dueNanos), dueNanos - System.nanoTime(), NANOSECONDS);
     }
 
-    private void keepAsking(HollowFront front, int rate, long lastNanos) {
-        long dueNanos = lastNanos + (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate);
-        front.loop.schedule(
-                () -> {
-                    front.request(tip -> {
-                        waits.recordValue(System.nanoTime() - dueNanos);
-                        refused.add(tip == null ? 1 : 0);
-                    });
-                    keepAsking(front, rate, dueNanos);
-                },
-                dueNanos - System.nanoTime(),
-                NANOSECONDS);
-    }
-
-    private void measure() throws InterruptedException {
+    /** A wait includes the time by which the shared thread was late with the request. If that is much of it, the machine is too small. */
+    private void measure(String name) throws InterruptedException {
         long[] before = cpuNanos();
-        Thread.sleep(WINDOW);
+        for (int block = 0; block < WINDOW.dividedBy(BLOCK_INTERVAL); block++) {
+            fleet.publishOn(fleet.head());
+            Thread.sleep(BLOCK_INTERVAL);
+        }
         long[] after = cpuNanos();
         Histogram window = waits.getIntervalHistogram();
         System.out.printf(
-                "%d requests, %d refused; wait p50 %.2f ms, p99 %.2f ms; cores of each node, and of all fronts: %s%n",
+                "%s: %d requests, %d refused; wait p50 %.2f ms, p99 %.2f ms, longest %.0f ms; threads late by p99 %.2f ms; cores of each node, and of all fronts: %s%n",
+                name,
                 window.getTotalCount(),
                 refused.sumThenReset(),
                 window.getValueAtPercentile(50) / 1e6,
                 window.getValueAtPercentile(99) / 1e6,
+                window.getMaxValue() / 1e6,
+                lateness.getIntervalHistogram().getValueAtPercentile(99) / 1e6,
                 IntStream.range(0, after.length)
                         .mapToObj(i -> "%.2f".formatted((after[i] - before[i]) / (double) WINDOW.toNanos()))
                         .toList());
@@ -140,26 +148,11 @@ public final class PollBenchmark {
 
     private long[] cpuNanos() {
         return Stream.concat(
-                        fleet.nodes(Role.COORDINATOR).stream()
+                        fleet.coordinators().stream()
                                 .map(node -> ProcessHandle.of(node.pid()).orElseThrow()),
                         Stream.of(ProcessHandle.current()))
                 .mapToLong(process ->
                         process.info().totalCpuDuration().orElseThrow().toNanos())
                 .toArray();
-    }
-
-    /** Takes a connection's first bytes for a request to merge polls. */
-    private static final class QueryPort extends SimpleChannelInboundHandler<Object> {
-        private final HollowFront front;
-
-        QueryPort(HollowFront front) {
-            this.front = front;
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, Object request) {
-            context.pipeline().remove(this);
-            front.merged.take(context.channel(), null, null);
-        }
     }
 }

@@ -17,6 +17,10 @@ final class MetricsSince {
         before = scrape();
     }
 
+    double atStart(String series) {
+        return sum(before, Pattern.quote(series));
+    }
+
     double rise(String series) throws IOException {
         return riseOfAll(Pattern.quote(series));
     }

@@ -163,8 +163,7 @@ public record FleetSettings(
         return basePort + 1 + Ports.PER_NODE * (nodesBefore + index);
     }
 
-    @Nullable
-    String zone(int index) {
+    public @Nullable String zone(int index) {
         return zones == 0 ? null : "zone-" + index % zones;
     }
 

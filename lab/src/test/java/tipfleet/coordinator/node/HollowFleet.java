@@ -3,6 +3,7 @@ package tipfleet.coordinator.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -17,11 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.HdrHistogram.Recorder;
 import org.awaitility.core.ConditionFactory;
 import tipfleet.lab.fleet.FleetSettings;
@@ -64,6 +69,7 @@ final class HollowFleet implements AutoCloseable {
 
     private final Network network;
     private final EventLoopGroup loops;
+    private final EventLoopGroup feedLoop = Transport.eventLoops("hollow-feed", 1);
     private CoordinatorLinks feed;
     private final Set<Outbox<FromFeed>> feedLinks = ConcurrentHashMap.newKeySet();
     private volatile Outbox<FromFeed> leaderLink;
@@ -83,11 +89,16 @@ final class HollowFleet implements AutoCloseable {
         seats = local.coordinators();
         network = Network.loopback(local.credentials());
         api = network.apiClient();
-        admin = new AdminClient(api, coordinators().stream().map(LocalNode::url).toList());
+        admin = new AdminClient(
+                api,
+                coordinators().stream()
+                        .map(node -> api.uri(node.endpoint(), ""))
+                        .toList());
         loops = Transport.eventLoops("hollow", threads);
         loops.forEach(this::watchLateness);
-        loops.scheduleAtFixedRate(this::heartbeat, 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
-        feed = CoordinatorLinks.ofFeed(network, loops.next(), seats, feedLinks::add, this::toFeed, feedLinks::remove);
+        feedLoop.scheduleAtFixedRate(this::heartbeat, 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
+        feed = CoordinatorLinks.ofFeed(
+                network, feedLoop.next(), seats, feedLinks::add, this::toFeed, feedLinks::remove);
     }
 
     static void until(String what, Callable<Boolean> condition) {
@@ -181,15 +192,43 @@ final class HollowFleet implements AutoCloseable {
         endpoints.put(node.id(), new Endpoint(node.endpoint().host(), deadEnd.getLocalPort() - Ports.internal(0)));
         feed.close();
         feed = CoordinatorLinks.ofFeed(
-                network, loops.next(), new Seats(endpoints), feedLinks::add, this::toFeed, feedLinks::remove);
+                network, feedLoop.next(), new Seats(endpoints), feedLinks::add, this::toFeed, feedLinks::remove);
     }
 
     void addReplicas(int count) {
 
         for (int added = 0; added < count; added++) {
-            String id = "replica-" + replicas.size();
-            replicas.add(new HollowReplica(id, network, loops.next(), seats, gaps::recordValue));
+            int number = replicas.size();
+            replicas.add(new HollowReplica(
+                    "replica-" + number, networkOf(number), loopOf(number), seats, gaps::recordValue));
         }
+    }
+
+    /** Hollow nodes are dealt among the zones, and among the threads, by their numbers. */
+    Network networkOf(int number) {
+        return new Network(
+                local.credentials(), "127.0.0.1", "127.0.0.1", local.settings().zone(number));
+    }
+
+    EventLoop loopOf(int number) {
+        List<EventExecutor> all =
+                StreamSupport.stream(loops.spliterator(), false).toList();
+        return (EventLoop) all.get(number % all.size());
+    }
+
+    /** Stops the threads of the replicas with those numbers, and all else on them, until the result is run. Their sockets stay open. */
+    Runnable freeze(IntPredicate numbers) {
+        CompletableFuture<Void> thawed = new CompletableFuture<>();
+        List<HollowReplica> frozen = IntStream.range(0, replicas.size())
+                .filter(numbers)
+                .mapToObj(replicas::get)
+                .toList();
+        frozen.stream().map(replica -> replica.front.loop).distinct().forEach(loop -> loop.execute(thawed::join));
+        frozen.forEach(replica -> replica.silent = true);
+        return () -> {
+            frozen.forEach(replica -> replica.silent = false);
+            thawed.complete(null);
+        };
     }
 
     /** Offers a child of {@code parent}, or a first block, and offers it again to each new leader. */
@@ -225,6 +264,7 @@ final class HollowFleet implements AutoCloseable {
         replicas.forEach(HollowReplica::close);
         feed.close();
         Transport.stop(loops);
+        Transport.stop(feedLoop);
         api.close();
         coordinators().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
         local.close();

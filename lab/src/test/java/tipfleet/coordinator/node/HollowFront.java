@@ -18,7 +18,7 @@ public final class HollowFront implements AutoCloseable {
     public final MergedPolls merged;
     public final EventLoop loop;
 
-    private final TipPolls polls;
+    final TipPolls polls;
     private final Queue<Request> waiting = new ArrayDeque<>();
 
     public HollowFront(Role role, String name, Network network, EventLoop loop, Seats seats) {

@@ -3,15 +3,24 @@ package tipfleet.coordinator.node;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
@@ -22,17 +31,21 @@ import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.Site;
 import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
+import tipfleet.serving.http.Upgrade;
 
 /** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
-final class HollowReplica implements SessionEffects, AutoCloseable {
+public final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile long slowestImportNanos = 150 * Timing.MILLISECOND;
 
     final String id;
@@ -47,6 +60,15 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     /** What the leader of this term sends takes a second. */
     volatile long farFromTerm;
 
+    final HollowFront front;
+
+    /** What the coordinator's nodes have sent it. */
+    final LongAdder messages = new LongAdder();
+
+    final LongAdder rosterEntries = new LongAdder();
+    volatile Roster roster = Roster.EMPTY;
+
+    private final Channel port;
     private final TipPolls polls;
     private final EventLoop loop;
     private final ReplicaSession session;
@@ -55,17 +77,24 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     private Future<?> timer;
     private long timerNanos = Timing.NEVER;
     private long refusingSince;
+    private StampedChain heard = StampedChain.EMPTY;
     private Chain newest = Chain.EMPTY;
 
     /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
-    HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
+    public HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
         this.id = id;
-        this.polls = TipPolls.ofReplica(network, loop, seats);
+        this.front = new HollowFront(Role.REPLICA, id, network, loop, seats);
+        this.polls = front.polls;
+        this.port = Transport.bind(
+                loop,
+                network.listenAddress(0),
+                channel -> channel.pipeline().addLast(new Upgrades(List.of(front.merged))));
+        Endpoint address = network.advertised(((InetSocketAddress) port.localAddress()).getPort());
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(
                 id,
-                new ToCoordinator.Hello(FakeData.addresses(id), Site.UNKNOWN),
+                new ToCoordinator.Hello(new ReplicaAddresses(address, address, address), new Site(network.zone(), 0)),
                 ThreadLocalRandom.current().nextLong(),
                 StampedChain.EMPTY,
                 this);
@@ -90,12 +119,25 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
                 : -1;
     }
 
+    /** It imports nothing for 1.5 s. */
+    void stall() {
+        stuck = true;
+        loop.schedule(
+                () -> {
+                    stuck = false;
+                    chainChanged(heard);
+                },
+                1_500 * Timing.MILLISECOND,
+                NANOSECONDS);
+    }
+
     void reportTrouble(String trouble) {
         loop.execute(() -> session.troubleChanged(trouble));
     }
 
     @Override
     public void chainChanged(StampedChain copy) {
+        heard = copy;
         Chain chain = copy.chain();
         if (!stuck) {
             boolean imports = chain.head() != null && chain.head().order() == chain.version();
@@ -124,7 +166,10 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
-    public void rosterChanged(Roster roster) {}
+    public void rosterChanged(Roster newest) {
+        roster = newest;
+        front.merged.rosterChanged(newest);
+    }
 
     @Override
     public void tipWasLost(Tip tip) {}
@@ -141,10 +186,15 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     public void close() {
         silent = true;
         links.close();
-        polls.close();
+        front.close();
+        port.close();
     }
 
     private void receive(Outbox<ToCoordinator> link, ToReplica message) {
+        messages.increment();
+        if (message instanceof ToReplica.Grant grant && grant.roster() != null) {
+            rosterEntries.add(grant.roster().changes().size());
+        }
         long term = message.term();
         if (term != cutOffFromTerm) {
             Outbox<ToCoordinator> uplink = renewal -> {
@@ -178,6 +228,25 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
                     },
                     Math.max(0, timerNanos - MonotonicClock.nanos()),
                     NANOSECONDS);
+        }
+    }
+
+    /** Its one port. It hands a connection to the protocol that the first bytes name, and closes any other. */
+    private static final class Upgrades extends SimpleChannelInboundHandler<ByteBuf> {
+        private final List<Upgrade> offered;
+
+        Upgrades(List<Upgrade> offered) {
+            this.offered = offered;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+            context.pipeline().remove(this);
+            offered.stream()
+                    .filter(upgrade ->
+                            request.toString(StandardCharsets.US_ASCII).contains(upgrade.protocol()))
+                    .findFirst()
+                    .ifPresentOrElse(upgrade -> upgrade.take(context.channel(), null, null), context::close);
         }
     }
 }
