@@ -159,7 +159,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     void sweep(long nowNanos) {
         for (Attempt attempt : attempts) {
             if (!attempt.over) {
-                attempt.link.probe(nowNanos);
+                attempt.link.probe(nowNanos, attempt.waitsElsewhere);
             }
         }
         advance(nowNanos, true);

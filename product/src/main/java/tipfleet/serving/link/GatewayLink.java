@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.FeatureLevel;
@@ -49,7 +50,7 @@ final class GatewayLink extends LinkFrames.Reader {
 
     /**
      * Answers from other threads come one by one. While packets are scarce they gather for up to this long, or else a replica
-     * that reads from disk would send a packet for each.
+     * that reads from disk would send a packet for each. Those that the gateway knows to be slow wait for its next packet, and share the reply.
      */
     private static final int GATHERING_TICKS = 2;
 
@@ -71,6 +72,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private long epoch;
     private @Nullable Hash block;
     private @Nullable ByteBuf batch;
+    private @Nullable ScheduledFuture<?> gathering;
     private boolean flushDue;
     private boolean sliceDue;
     private boolean pieceDue;
@@ -268,26 +270,37 @@ final class GatewayLink extends LinkFrames.Reader {
     }
 
     private void endFrame(int start) {
+        endFrame(start, GATHERING_TICKS);
+    }
+
+    private void endFrame(int start, int mostTicks) {
         LinkFrames.end(out(), start);
         if (out().readableBytes() >= Recipient.PIECE_BYTES) {
             write();
-        } else {
-            flushSoon();
+        } else if (!flushDue) {
+            flushWithin(Math.min(ticks, mostTicks) * LinkPacer.TICK_NANOS);
         }
     }
 
-    private void flushSoon() {
-        if (!flushDue && ticks > 0 && !channel.eventLoop().isShuttingDown()) {
-            flushDue = true;
-            channel.eventLoop()
-                    .schedule(flush, Math.min(ticks, GATHERING_TICKS) * LinkPacer.TICK_NANOS, TimeUnit.NANOSECONDS);
-        } else if (!flushDue) {
+    private void flushWithin(long nanos) {
+        if (nanos == 0 || channel.eventLoop().isShuttingDown()) {
             flushDue = Loops.offer(channel.eventLoop(), flush);
+        } else if (gathering == null || gathering.getDelay(TimeUnit.NANOSECONDS) > nanos) {
+            stopGathering();
+            gathering = channel.eventLoop().schedule(flush, nanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void stopGathering() {
+        if (gathering != null) {
+            gathering.cancel(false);
+            gathering = null;
         }
     }
 
     private void flush() {
         flushDue = false;
+        stopGathering();
         ReplicaStatus status =
                 new ReplicaStatus(!draining && backend.ready(), backend.ledger(), ticks, backend.level());
         if (statusDue || !status.equals(said)) {
@@ -319,6 +332,7 @@ final class GatewayLink extends LinkFrames.Reader {
         volatile boolean waiting = true;
         boolean prefetched;
         private boolean settled;
+        private boolean knownToWait;
 
         /** What is left to send of a large body. */
         ByteBuffer rest = NOTHING;
@@ -355,6 +369,7 @@ final class GatewayLink extends LinkFrames.Reader {
         public void waitsElsewhere() {
             settle();
             if (takesWindows) {
+                knownToWait = true;
                 tell(LinkFrames.WAITING);
             }
         }
@@ -395,7 +410,7 @@ final class GatewayLink extends LinkFrames.Reader {
                 calls.remove(id);
                 out().writeBytes(body);
             }
-            endFrame(start);
+            endFrame(start, knownToWait ? ticks : GATHERING_TICKS);
         }
 
         @Override

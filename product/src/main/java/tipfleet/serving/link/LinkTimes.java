@@ -9,6 +9,10 @@ final class LinkTimes {
     private static final long SLOW_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
+    private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private record Packet(int firstId, long sentNanos) {}
@@ -50,8 +54,8 @@ final class LinkTimes {
         return Math.max(Math.max(silenceNanos(nowNanos), backlogNanos), slowPingNanos);
     }
 
-    boolean isQuiet(long nowNanos) {
-        return nowNanos - heardNanos > PROBE_NANOS;
+    boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
+        return nowNanos - heardNanos > (waitsElsewhere ? ELSEWHERE_NANOS : PROBE_NANOS);
     }
 
     boolean needsPing(long nowNanos, long everyNanos) {

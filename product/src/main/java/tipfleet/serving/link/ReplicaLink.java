@@ -269,9 +269,9 @@ public final class ReplicaLink implements AutoCloseable {
         }
     }
 
-    /** Makes the replica show whether it is alive, if it has not just done so. A call is late there. */
-    public void probe(long nowNanos) {
-        if (times.isQuiet(nowNanos)) {
+    /** Makes the replica show whether it is alive, if it has not just done so. A call is late there, perhaps for a known reason. */
+    public void probe(long nowNanos, boolean waitsElsewhere) {
+        if (times.isQuiet(nowNanos, waitsElsewhere)) {
             ping();
         }
     }

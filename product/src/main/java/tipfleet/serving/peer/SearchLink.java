@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -22,6 +23,9 @@ import tipfleet.storage.search.Findings;
 final class SearchLink implements AutoCloseable {
     /** TCP backs off for minutes after a partition, so a link that has been stuck for this long is dialled afresh. */
     private static final long STUCK_NANOS = 2_000_000_000;
+
+    /** The searches of one turn of the loop share a write, up to this many. */
+    private static final int SEARCHES_IN_A_PACKET = 64;
 
     private record Asked(Search search, long askedNanos, Consumer<@Nullable Findings> answer) {}
 
@@ -87,7 +91,11 @@ final class SearchLink implements AutoCloseable {
 
     private void opened(Channel channel) {
         open = channel;
-        channel.pipeline().addLast(SearchFrames.findingsDecoder(), new Receiving());
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(SEARCHES_IN_A_PACKET, true),
+                        SearchFrames.findingsDecoder(),
+                        new Receiving());
         unanswered.forEach(asked -> channel.write(SearchFrames.encode(asked.search(), channel.alloc())));
         channel.flush();
     }
