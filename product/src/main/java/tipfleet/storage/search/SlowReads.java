@@ -9,7 +9,21 @@ import java.util.function.Supplier;
 public final class SlowReads {
     private static final ScopedValue<Optional<LongSupplier>> DEADLINE_NANOS = ScopedValue.newInstance();
 
+    private static final ScopedValue<Boolean> ONLY_HERE = ScopedValue.newInstance();
+
     private SlowReads() {}
+
+    /** Runs a query that may not even begin to ask owners. It throws {@link NotCoveredException} where it would. */
+    public static <T> T onlyHere(Supplier<T> query) {
+        return ScopedValue.where(ONLY_HERE, true).call(query::get);
+    }
+
+    /** Call it before asking an owner. */
+    public static void requireOwners() {
+        if (ONLY_HERE.isBound()) {
+            throw new NotCoveredException();
+        }
+    }
 
     /**
      * Runs a query whose reads may wait, best on a virtual thread. A read that cannot finish by the deadline throws
