@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.PastPoints;
 import tipfleet.protocol.chain.LogHash;
@@ -24,7 +26,7 @@ import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
-/** The runs that a fleet has of a computed past when no merge is due. The product's planner names each, and makes the last folds. */
+/** The runs that a fleet has of a computed past. The product's planner names each, and makes the last folds. */
 final class AgedCatalog {
     /** A run's size is taken from a part with about 2^16 of its keys. */
     private static final int SAMPLE_BITS = 16;
@@ -34,36 +36,49 @@ final class AgedCatalog {
     private final LedgerSettings settings;
     private final RunPolicy policy;
     private final ComputedParts parts;
+    private final ComputedBlocks blocks;
     private final MergePlanner planner;
     private final Map<Shape, Long> sizes = new HashMap<>();
 
-    private AgedCatalog(LedgerSettings settings, RunPolicy policy, ComputedParts parts) {
+    AgedCatalog(LedgerSettings settings, RunPolicy policy, ComputedParts parts, ComputedBlocks blocks) {
         this.settings = settings;
         this.policy = policy;
         this.parts = parts;
+        this.blocks = blocks;
         planner = new MergePlanner(policy, true, true, true, parts::hashFormat);
     }
 
-    /** The past must be whole segments. The log hash is made up, like the digests that it would cover. */
-    static Catalog of(LedgerSettings settings, RunPolicy policy, ComputedParts parts, ComputedBlocks blocks) {
-        var maker = new AgedCatalog(settings, policy, parts);
+    /** The past must be whole segments. Of the merges that its last one makes due, only those up to that level are done. */
+    Catalog mergedUpTo(int level) {
+        long older = settings.pastBlocks() - policy.segmentBlocks();
+        Catalog before = merged(of(kind -> runs(kind, older).stream()), MergePlanner.BASE_LEVEL);
+        return merged(before.join(of(kind -> Stream.of(run(kind, FIRST_HEIGHT + older, length(0), 0)))), level);
+    }
+
+    List<SizedRun> dueMerges(Catalog catalog) {
+        return planner.merges(catalog).stream().map(this::measured).toList();
+    }
+
+    private Catalog merged(Catalog catalog, int level) {
+        List<SizedRun> due = dueMerges(catalog).stream()
+                .filter(merge -> merge.level() <= level)
+                .toList();
+        return due.isEmpty() ? catalog : merged(catalog.with(due), level);
+    }
+
+    /** The log hash is made up, like the digests that it would cover. */
+    private Catalog of(Function<Index, Stream<SizedRun>> runs) {
         Settled top = blocks.settled(settings.pastHeight(-1));
-        Catalog catalog = new Catalog(
+        return new Catalog(
                 new PastPoints(settings).shards().salt(),
                 blocks.settled(FIRST_HEIGHT).block().header(),
                 top,
                 new LogHash(settings.pastBlocks(), top.block().hash()),
-                policy.indexes().all().stream()
-                        .flatMap(kind -> maker.runs(kind).stream())
-                        .toList());
-        for (List<SizedRun> due = maker.planner.merges(catalog); !due.isEmpty(); due = maker.planner.merges(catalog)) {
-            catalog = catalog.with(due.stream().map(maker::measured).toList());
-        }
-        return catalog;
+                policy.indexes().all().stream().flatMap(runs).toList());
     }
 
     /** An index with no base has one run of its highest level, which each merge of that level extends. */
-    private List<SizedRun> runs(Index kind) {
+    private List<SizedRun> runs(Index kind, long heights) {
         List<SizedRun> runs = new ArrayList<>();
         long first = FIRST_HEIGHT;
         int highest = switch (kind.mergeRule()) {
@@ -72,7 +87,7 @@ final class AgedCatalog {
             case ALL, THINNED -> MergePlanner.PERIOD_LEVEL + 1;
         };
         long foldLength = (kind.mergeRule() == MergeRule.NEWEST ? 2 : 1) * length(highest);
-        long folded = settings.pastBlocks() / foldLength * foldLength;
+        long folded = heights / foldLength * foldLength;
         if (folded > 0 && kind.base() != null) {
             runs.add(run(kind.base(), first, folded, MergePlanner.BASE_LEVEL));
         } else if (folded > 0) {
@@ -80,7 +95,7 @@ final class AgedCatalog {
             first += folded;
         }
         for (int level = kind.base() == null ? highest - 1 : highest; level >= 0; level--) {
-            for (; first + length(level) <= settings.pastHeight(0); first += length(level)) {
+            for (; first + length(level) <= FIRST_HEIGHT + heights; first += length(level)) {
                 runs.add(run(kind, first, length(level), level));
             }
         }

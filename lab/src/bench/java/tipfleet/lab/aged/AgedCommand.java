@@ -25,8 +25,10 @@ import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.Units;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.MergePlanner;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 
@@ -96,6 +98,13 @@ final class AgedCommand implements Callable<Integer> {
     private int queries = 1000;
 
     @Option(
+            names = "--merged-up-to",
+            paramLabel = "LEVEL",
+            description =
+                    "Leave undone the merges above this level that the last 32 blocks make due: 0 leaves all, and 3 the folds. Without --serve, time one replica's share of them, and no queries.")
+    private int mergedLevel = MergePlanner.BASE_LEVEL;
+
+    @Option(
             names = "--serve",
             paramLabel = "PORT",
             description = "Measure nothing, and serve the bucket s3://aged. What a fleet writes goes to --archive.")
@@ -130,7 +139,7 @@ final class AgedCommand implements Callable<Integer> {
             throw new SetupException("each account takes 16 bytes of the heap; give it more, as with HEAP=8g");
         }
         ComputedHistory history = SetupException.validated(
-                () -> new ComputedHistory(settings, RunPolicy.DEFAULT, realBytes / blockBytes));
+                () -> new ComputedHistory(settings, RunPolicy.DEFAULT, realBytes / blockBytes, mergedLevel));
         describe(history);
         if (port == null) {
             measure(history);
@@ -191,6 +200,16 @@ final class AgedCommand implements Callable<Integer> {
             var server = open.add(new S3Server(archive, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             Archive reached = open.add(new Archive(server.location(folder).open(), () -> id));
             var fleet = open.add(new SampledFleet(folder, history, reached, replicas, budgetBytes));
+            if (mergedLevel < MergePlanner.BASE_LEVEL) {
+                new MergeMeasurement(
+                                fleet.firstOwner(),
+                                history,
+                                archive,
+                                server,
+                                folder.resolve("archive").resolve(ArchiveKeys.RUNS))
+                        .run();
+                return;
+            }
             fleet.fill();
             System.out.println("MB on a replica's disk: " + fleet.firstOwner().megabytesByKind());
 

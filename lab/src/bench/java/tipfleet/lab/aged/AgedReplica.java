@@ -26,7 +26,7 @@ import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoreSettings;
 import tipfleet.storage.store.Upkeep;
 
-/** The real store of one replica over a computed archive, with the caller in the place of its threads. It has no window. */
+/** The real store of one replica over a computed archive, with the caller in the place of its threads. It has no window, and its clock stands still. */
 final class AgedReplica implements AutoCloseable {
     /** The room that a running replica keeps for its window: the unsettled blocks, its growth, and a fork. */
     private static final int WINDOW_BLOCKS = 90;
@@ -47,10 +47,7 @@ final class AgedReplica implements AutoCloseable {
         this.duties = duties;
         catalog = history.catalog;
         var timing = new HistoryTiming(
-                () -> System.nanoTime() + skippedNanos.get(),
-                HistoryTiming.DEFAULT.patience(),
-                HistoryTiming.DEFAULT.grace(),
-                false);
+                skippedNanos::get, HistoryTiming.DEFAULT.patience(), HistoryTiming.DEFAULT.grace(), false);
         long cacheBytes = budgetBytes - WINDOW_BLOCKS * catalog.top().block().sizeBytes();
         store = BlockStore.open(
                 folder,
@@ -71,6 +68,17 @@ final class AgedReplica implements AutoCloseable {
             task("seal").step();
         }
         store.upkeep().allowSkip(0);
+        finish(task("refill"));
+    }
+
+    TaskStep step(String task) throws IOException {
+        return task(task).step();
+    }
+
+    /** Takes up a later catalog of the same blocks, and fetches what it then wants. */
+    void catchUp() throws IOException {
+        skippedNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+        finish(task("seal"));
         finish(task("refill"));
     }
 

@@ -44,23 +44,25 @@ final class ComputedArchive implements ObjectStore {
 
     private final ComputedHistory history;
     private final ObjectStore written;
+    private final FleetId id;
+    private final Archive archive;
     private final RequestCounts requests = new RequestCounts();
 
     ComputedArchive(ComputedHistory history, ObjectStore written) {
         this.history = history;
         this.written = written;
+        id = FleetId.parse(new PastPoints(history.settings).fleetId());
+        archive = new Archive(written, () -> id);
     }
 
     /** Gives an empty store the marker, the catalog and the record of a fleet whose tip is the first generated block. */
     FleetId found() throws IOException {
-        FleetId id = FleetId.parse(new PastPoints(history.settings).fleetId());
-        Archive archive = new Archive(written, () -> id);
         if (!archive.mark(id, TIMEOUT).equals(id)) {
             throw new SetupException(written + " belongs to another fleet; give an empty place");
         }
         Chain chain = ArchiveRecords.newestChain(archive);
         if (chain == null) {
-            publish(archive);
+            publish();
         } else if (!SyntheticName.of(chain.tip().block().hash())
                 .map(SyntheticName::settings)
                 .equals(Optional.of(history.settings))) {
@@ -69,7 +71,7 @@ final class ComputedArchive implements ObjectStore {
         return id;
     }
 
-    private void publish(Archive archive) throws IOException {
+    void publish() throws IOException {
         EncodedBlock tip =
                 EncodedBlock.of(new SyntheticLedger(history.settings).next().toBlock());
         archive.put(

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,20 +35,33 @@ final class ComputedHistory {
     final ComputedBlocks blocks;
     final ComputedParts parts;
     final ComputedParity parity;
-    final Catalog catalog;
+    private final AgedCatalog planner;
+    volatile Catalog catalog;
 
-    private final NavigableMap<String, SizedRun> byFolder = new TreeMap<>();
+    private final NavigableMap<String, SizedRun> byFolder = new ConcurrentSkipListMap<>();
     private final Cache<Part, ComputedFile> files = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
             .weigher((Part _, ComputedFile file) -> ComputedParts.memoryBytes(file))
             .build();
 
-    ComputedHistory(LedgerSettings settings, RunPolicy policy, long realBlocks) {
+    /** The last argument is that of {@link AgedCatalog#mergedUpTo}. */
+    ComputedHistory(LedgerSettings settings, RunPolicy policy, long realBlocks, int mergedLevel) {
         this.settings = settings;
         blocks = new ComputedBlocks(settings, realBlocks);
         parity = new ComputedParity(blocks);
         parts = new ComputedParts(settings, policy, blocks);
-        catalog = AgedCatalog.of(settings, policy, parts, blocks);
+        planner = new AgedCatalog(settings, policy, parts, blocks);
+        catalog = planner.mergedUpTo(mergedLevel);
+        seal(List.of());
+    }
+
+    List<SizedRun> dueMerges() {
+        return planner.dueMerges(catalog);
+    }
+
+    /** Only one thread may call it. */
+    void seal(List<SizedRun> merged) {
+        catalog = catalog.with(merged);
         catalog.runs().forEach(each -> ArchivedRuns.folders(each.run()).forEach(folder -> byFolder.put(folder, each)));
     }
 

@@ -7,6 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -39,10 +42,13 @@ final class S3Server implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Pattern RANGE = Pattern.compile("bytes=([0-9]+)-([0-9]+)");
     private static final int BACKLOG = 4096;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final ComputedArchive archive;
     private volatile Duration delay = Duration.ZERO;
     private final HttpServer server;
+    private final LongAdder cpuNanos = new LongAdder();
+    private final LongAdder sentBytes = new LongAdder();
 
     S3Server(ComputedArchive archive, InetSocketAddress address) throws IOException {
         this.archive = archive;
@@ -73,6 +79,14 @@ final class S3Server implements AutoCloseable {
         return ArchiveLocation.s3("s3://" + BUCKET, url(), "us-east-1", keys);
     }
 
+    long cpuNanos() {
+        return cpuNanos.sum();
+    }
+
+    long sentBytes() {
+        return sentBytes.sum();
+    }
+
     URI url() {
         return URI.create("http://" + server.getAddress().getHostString() + ":"
                 + server.getAddress().getPort());
@@ -101,6 +115,7 @@ final class S3Server implements AutoCloseable {
 
     private void serve(HttpExchange call) throws IOException {
         long dueNanos = System.nanoTime() + delay.toNanos();
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         Answer answer;
         try {
             answer = answer(call, call.getRequestURI().getPath().substring(ROOT.length()));
@@ -115,6 +130,8 @@ final class S3Server implements AutoCloseable {
             LockSupport.parkNanos(dueNanos - System.nanoTime());
         }
         send(call, answer);
+        sentBytes.add(answer.body().remaining());
+        cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     }
 
     private Answer answer(HttpExchange call, String key) throws IOException {

@@ -36,6 +36,7 @@ import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalPart;
 import tipfleet.storage.run.CompactionFilter;
 import tipfleet.storage.run.DutyCycle;
+import tipfleet.storage.run.MergePlanner;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.PartWriter;
@@ -57,7 +58,7 @@ class ComputedHistoryTest {
             .withAccounts(1501)
             .withPastBlocks(126);
 
-    private final ComputedHistory history = new ComputedHistory(SETTINGS, POLICY, 3);
+    private final ComputedHistory history = new ComputedHistory(SETTINGS, POLICY, 3, MergePlanner.BASE_LEVEL);
     private final Shards shards = history.catalog.shards();
     private final Map<Long, byte[]> realBlocks = new HashMap<>();
 
