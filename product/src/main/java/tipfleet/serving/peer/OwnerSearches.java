@@ -2,7 +2,7 @@ package tipfleet.serving.peer;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,8 @@ import tipfleet.storage.search.PeerSearch;
  * <p>When a whole fleet is short of processor time, every owner is slow, and more calls would only make it slower. So
  * hedges are paid for from a budget that ordinary searches fill, and so is turning to the archive because owners are
  * slow. Past the budget, or with too many searches under way, a search is refused. One that some owner has answered promptly needs no
- * budget, since the silent ones are then more likely cut off, as in the second after a zone is lost.
+ * budget, since the silent ones are then more likely cut off, as in the second after a zone is lost. Nor does it wait for an
+ * owner that has been silent for long already.
  */
 public final class OwnerSearches implements PeerSearch, AutoCloseable {
     /** About twice a slow round trip between small machines. */
@@ -137,11 +138,8 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
             underWay++;
             owners.stream().filter(endpoints::containsKey).limit(MOST_ASKED).forEach(unasked::add);
             credit = Math.min(credit + 1, SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES);
-            SearchLink first = unasked.isEmpty() ? null : links.get(unasked.getFirst());
-            if (first != null && first.backlogNanos(System.nanoTime()) > HEDGE_NANOS) {
-                // It is known to be slow, and going to the next one first costs no extra call.
-                Collections.rotate(unasked, -1);
-            }
+            // Asking last those that are known to be slow costs no extra call.
+            unasked.sort(Comparator.comparing(id -> backlogNanos(id) > HEDGE_NANOS));
             askNext();
         }
 
@@ -151,6 +149,7 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
 
         private void askNext() {
             Findings from = best;
+            unasked.removeIf(id -> anyWasPrompt && backlogNanos(id) > FAIL_OVER_NANOS);
             while (!unasked.isEmpty()) {
                 SearchLink link = link(unasked.removeFirst());
                 if (link != null && link.ask(from.rest(search), System.nanoTime(), found -> answered(from, found))) {
@@ -180,6 +179,11 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
             } else {
                 askNext();
             }
+        }
+
+        private long backlogNanos(String id) {
+            SearchLink link = links.get(id);
+            return link == null ? 0 : link.backlogNanos(startNanos);
         }
 
         private void slow() {

@@ -146,6 +146,11 @@ public final class Retention {
         return catalog.get().isFolded(run) ? 2 : 0;
     }
 
+    /** Whether that tier is an ordinary owner's share of a base, or of something worth still less. */
+    public boolean isOldShare(int tier) {
+        return duties.get().isShared() && !duties.get().isHost() && tier > BAND;
+    }
+
     /** Whether spare parts and sealed blocks are worth downloading while there is room. */
     public boolean wantsEverything() {
         return !duties.get().isShared()

@@ -47,6 +47,9 @@ public final class Refiller {
     /** A plan lists so many parts at most, and the next is made when they have come. */
     private static final int PARTS_IN_A_PLAN = 4096;
 
+    /** A share of a base that is so many times the cache is left in the archive. Newer runs would soon evict the little that fits. */
+    private static final int OUTGROWN_MULTIPLE = 2;
+
     /** The parts of one run that have one tier. */
     private record Share(SizedRun sized, int tier, long partCount) {}
 
@@ -182,9 +185,18 @@ public final class Refiller {
         unlistedBytes = 0;
         retention.update();
         long room = budget.refillLimitBytes();
+        int lastTier = Retention.SPARE;
         for (Share share : shares(catalog)) {
+            if (share.tier() > lastTier) {
+                break;
+            }
             long partBytes = DiskBudget.onDisk(Math.max(1, share.sized().partBytes()));
             long fitting = Math.clamp(room / partBytes, 0, share.partCount());
+            if (retention.isOldShare(share.tier())
+                    && share.partCount() * partBytes > OUTGROWN_MULTIPLE * budget.refillLimitBytes()) {
+                lastTier = share.tier();
+                continue;
+            }
             long lacking = fitting - retention.count(share.tier(), share.sized().run());
             room -= share.partCount() * partBytes;
             if (lacking > 0) {

@@ -2,9 +2,7 @@ package tipfleet.storage.search;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -21,7 +19,10 @@ import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 
 /**
  * Finishes a search that this disk could not: with the key's other owners, and then with the archive. Only a run that was
@@ -57,8 +58,7 @@ public final class RemoteSearch {
     private final AtomicReferenceArray<@Nullable Result> recent = new AtomicReferenceArray<>(REMEMBERED);
 
     private volatile long archiveReadNanos = System.nanoTime() - LATELY_NANOS;
-    /** For each kind of run, when peers last had nothing that this replica had found no room for. */
-    private final Map<Index, Long> fruitlessNanos = new ConcurrentHashMap<>();
+    private final PeerMisses misses;
 
     public RemoteSearch(
             LocalRuns local,
@@ -75,6 +75,7 @@ public final class RemoteSearch {
         this.local = local;
         this.archived = archived;
         this.peers = peers;
+        misses = new PeerMisses(timing.clock());
     }
 
     /** Throws {@link NotCoveredException} unless the answer is remembered or this thread may wait. */
@@ -100,12 +101,15 @@ public final class RemoteSearch {
     }
 
     private Findings askOwners(Search search, Findings here, Duties duties) throws IOException {
-        Index kept = keptAs(search.kind(), here.nextHeight());
-        // Once history has outgrown the fleet, asking peers in vain would cost as much as reading the archive does.
-        boolean doubtful = (kept.isBase() || outgrown.getAsBoolean())
+        Search rest = here.rest(search);
+        SortedRun base = baseAhead(rest);
+        Index kept = base != null && base.covers(here.nextHeight()) ? base.kind() : search.kind();
+        // Other owners are unlikely to have what the first has found no room for.
+        boolean doubtful = !kept.isBase()
+                && outgrown.getAsBoolean()
                 && duties.keepsLongest(kept, search.key().point());
-        Long fruitless = fruitlessNanos.get(kept);
-        if (doubtful && fruitless != null && System.nanoTime() - fruitless < LATELY_NANOS) {
+        SortedRun spared = base == null || misses.isWorthAsking(base.kind()) ? null : base;
+        if ((kept.isBase() && spared != null) || (doubtful && !misses.isWorthAsking(kept))) {
             return here;
         }
         List<String> holders = duties.holders(kept, search.key().point());
@@ -113,10 +117,15 @@ public final class RemoteSearch {
         if (holders.isEmpty() || (search.range().ascending() && catalogs.level() == FeatureLevel.BASE)) {
             return here;
         }
-        CompletableFuture<Findings> answer = peers.ask(holders, here.rest(search))
+        CompletableFuture<Findings> answer = (spared == null
+                        ? peers.ask(holders, rest)
+                        : askAbove(spared, holders, rest))
                 .thenApply(more -> {
-                    if (doubtful && more.nextHeight() == here.nextHeight()) {
-                        fruitlessNanos.put(kept, System.nanoTime());
+                    if (doubtful) {
+                        tally(kept, rest.range(), rest, more);
+                    }
+                    if (base != null && spared == null) {
+                        tally(base.kind(), rest.range().within(base.first(), base.last()), rest, more);
                     }
                     return remember(search, here.followedBy(more));
                 });
@@ -126,14 +135,42 @@ public final class RemoteSearch {
         return Parallel.await(answer);
     }
 
-    /** The kind of run that a search at that height needs next, whose owners may not be the index's own. */
-    private Index keptAs(Index kind, long height) {
-        Index base = kind.base();
-        return base != null
-                        && catalogs.newest().runs(base).stream()
-                                .anyMatch(each -> each.run().covers(height))
-                ? base
-                : kind;
+    /** Leaves the base to the archive, so that the first owner which has the newer runs is the last to be asked. */
+    private CompletableFuture<Findings> askAbove(SortedRun base, List<String> holders, Search down) {
+        Search newer =
+                down.over(down.range().within(base.last() + 1, down.range().top()));
+        return peers.ask(holders, newer)
+                .thenApply(found -> found.complete(newer) && found.entries().size() < down.limit()
+                        ? new Findings(found.entries(), base.last())
+                        : found);
+    }
+
+    /** Notes whether the peers had anything of those heights. A search that ended before them shows nothing. */
+    private void tally(Index kind, ScanRange heights, Search asked, Findings found) {
+        if (found.nextHeight() == heights.start()) {
+            misses.missed(kind);
+        } else if (found.entries().size() == asked.limit()
+                ? heights.contains(found.entries().getLast().height())
+                : found.complete(asked) || heights.contains(found.nextHeight())) {
+            misses.forget(kind);
+        }
+    }
+
+    /** The base in which a search begins, or else the first that it comes down to. Its owners may not be the index's own. */
+    private @Nullable SortedRun baseAhead(Search search) {
+        Index kind = search.kind().base();
+        ScanRange range = search.range();
+        for (SizedRun each : kind == null
+                ? List.<SizedRun>of()
+                : catalogs.newest().runs(kind).reversed()) {
+            SortedRun base = each.run();
+            if (range.ascending()
+                    ? base.covers(range.start())
+                    : !range.within(base.first(), base.last()).isEmpty()) {
+                return base;
+            }
+        }
+        return null;
     }
 
     private Findings askArchive(Search search) throws IOException {

@@ -147,6 +147,27 @@ class OwnerSearchesTest {
         });
     }
 
+    @Test
+    void besideAPromptOwnerOneThatHasLongBeenSilentIsNotAsked() {
+        start("first", search -> downTo(7, search));
+
+        eventually().until(() -> {
+            ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            endpoints.put("second", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
+            searches.replicasChanged(Map.copyOf(endpoints));
+            searches.ask(List.of("second"), SEARCH).exceptionally(_ -> null).join();
+            long before = searches.calls();
+
+            Findings found = searches.ask(BOTH.reversed(), SEARCH)
+                    .exceptionally(_ -> null)
+                    .join();
+            long made = searches.calls() - before;
+            // This shows that the link has not been given up meanwhile.
+            searches.ask(List.of("second"), SEARCH).exceptionally(_ -> null).join();
+            return downTo(7, SEARCH).equals(found) && made == 1 && searches.calls() == before + 2;
+        });
+    }
+
     /** On a crowded machine a first handshake outlasts a search's patience. */
     private void openLinkTo(String id) {
         eventually()

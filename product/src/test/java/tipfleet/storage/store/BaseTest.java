@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,36 @@ class BaseTest {
                         .isTrue();
             }
         }
+        assertThat(fleet.refusals(ID)).isZero();
+    }
+
+    @Test
+    void ownersThatKeepLackingABaseAreAskedForItOnlyOnceASecond() throws IOException {
+        fleet = new StoreFleet(folder, 1, 2, 1L << 32, Stores.FOLDING);
+        fleet.found(1);
+        fleet.raiseLevel();
+        grow(37);
+        fleet.skippedTasks.addAll(List.of("refill", "merge"));
+        Stores.evictCache(fleet.stores.get(ID));
+        fleet.stop("replica-1");
+        try (var bases =
+                Files.newDirectoryStream(StoreFolder.in(fleet.data("replica-1")).runs(), "*-v[23]-*")) {
+            for (Path part : bases) {
+                Files.delete(part);
+            }
+        }
+        fleet.start("replica-1");
+        Random keys = new Random(1);
+        Runnable misses = () -> keys.longs(20)
+                .forEach(key -> readsOf(Indexes.HISTORY, new Address(key, 0, 0), ScanRange.down(12, 0, 25), 0));
+        misses.run();
+
+        long before = fleet.peerCalls.get();
+        fleet.sleep(Duration.ofSeconds(1));
+        misses.run();
+
+        assertThat(fleet.peerCalls.get() - before).isOne();
+        // The other owner still gives the newer runs, and the archive the rest.
         assertThat(fleet.refusals(ID)).isZero();
     }
 
