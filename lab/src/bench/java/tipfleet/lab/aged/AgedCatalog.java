@@ -50,7 +50,7 @@ final class AgedCatalog {
 
     /** The past must be whole segments. Of the merges that its last one makes due, only those up to that level are done. */
     Catalog mergedUpTo(int level) {
-        long older = settings.pastBlocks() - policy.segmentBlocks();
+        int older = settings.pastBlocks() - policy.segmentBlocks();
         Catalog before = merged(of(kind -> runs(kind, older).stream()), MergePlanner.BASE_LEVEL);
         return merged(before.join(of(kind -> Stream.of(run(kind, FIRST_HEIGHT + older, length(0), 0)))), level);
     }
@@ -111,7 +111,7 @@ final class AgedCatalog {
                 new SizedRun(new SortedRun(kind, first, first + heights - 1, Shards.mix(first, heights), 0), level, 0);
         return measured(planner.plan(
                         kind,
-                        List.of(kind.isHashed() && level >= MergePlanner.PERIOD_LEVEL ? input : measured(input)),
+                        List.of(kind.isHashed() && level >= MergePlanner.HASHED_LEVEL ? input : measured(input)),
                         level)
                 .orElseThrow());
     }

@@ -25,6 +25,9 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     public static final int PERIOD_LEVEL = RunPolicy.HIGHEST_LEVEL - 1;
     public static final int BASE_LEVEL = RunPolicy.HIGHEST_LEVEL + 1;
 
+    /** From here on, runs of hashes keep no transactions. Whole, they would be over half of all that small disks must hold. */
+    public static final int HASHED_LEVEL = PERIOD_LEVEL - 1;
+
     /** Pointers take about this share of a run that keeps transactions whole. */
     private static final int WHOLE_BYTES_PER_POINTER_BYTE = 8;
 
@@ -90,10 +93,10 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
 
     /** Runs of block records keep their format, since nothing could make them again. */
     private int version(Index kind, int level) {
-        if (!folding || level < PERIOD_LEVEL || kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.REDUCED) {
+        if (!folding || level < HASHED_LEVEL || kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.REDUCED) {
             return RunFormat.FILTERED;
         }
-        return kind.isHashed() ? RunFormat.HASHED : level == PERIOD_LEVEL ? RunFormat.FILTERED : RunFormat.UNFILTERED;
+        return kind.isHashed() ? RunFormat.HASHED : level <= PERIOD_LEVEL ? RunFormat.FILTERED : RunFormat.UNFILTERED;
     }
 
     /** The run of that kind and level that those merge into. It is empty if there are none, or the sampler fails. */
