@@ -20,6 +20,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.replica.FolderProof;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
@@ -65,13 +66,16 @@ public final class ArchiveBackup {
         hold();
         Moment moment = readMoment();
         ArchiveRecords.Stored record = moment.record();
+        if (record.chain().rewind() != null) {
+            throw new IOException("the fleet is in the middle of a rewind; run the backup again when it serves");
+        }
         Chain earlier = earlierChain();
         requireContinues(record.chain(), earlier);
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
         ArchivedCatalogs copies = new ArchivedCatalogs(copy);
-        if (copies.readSound().settledCount() > record.chain().settledCount()) {
+        if (copies.readSound().settledCount() > Math.max(record.chain().settledCount(), earlier.settledCount())) {
             throw refusal("has later history than the source");
         }
         // The copy may have a merged run that the source has lost. But a catalog beyond the copy's own record is of an
@@ -201,6 +205,10 @@ public final class ArchiveBackup {
     /** After a restore from an older backup, a later one holds a history that the fleet has left. */
     private void requireContinues(Chain chain, Chain earlier) throws IOException {
         if (earlier.recentSettled().isEmpty()) {
+            return;
+        }
+        // The blocks that a rewind gave up stay in the source's history, as abandoned ones.
+        if (FolderProof.rewindOf(earlier, earlier.settledCount(), chain) != null) {
             return;
         }
         Settled last = earlier.recentSettled().getLast();

@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Terms;
 
 /**
@@ -34,6 +35,39 @@ public record LogStamp(int generation, long settledCount) {
     /** Whether the chain has gone on without these entries, or without the generation that had them. */
     public boolean isLostTo(Chain chain) {
         return chain.lineage().stream().anyMatch(this::isLeftAt);
+    }
+
+    /** The stamp of what the chain's rewinds have left of these entries. It is this one if none has cut them, or they were lost otherwise. */
+    public LogStamp keptBy(Chain chain) {
+        RewindPoint rewind = cutBy(chain);
+        return rewind == null ? this : new LogStamp(generation, rewind.settledCount());
+    }
+
+    /** The deepest rewind that has cut these entries short. Null if there is none, or the chain has also lost some in another way. */
+    public @Nullable RewindPoint cutBy(Chain chain) {
+        RewindPoint deepest = null;
+        LogStamp kept = this;
+        for (GenerationStart start : chain.lineage()) {
+            if (kept.isLeftAt(start)) {
+                Rewound rewind = start.rewound();
+                if (rewind == null
+                        || generation > start.parent()
+                        || rewind.base().sequence() >= start.settledCount()) {
+                    return null;
+                }
+                deepest = new RewindPoint(start.generation(), rewind.base(), rewind.logHash());
+                kept = new LogStamp(generation, start.settledCount());
+            }
+        }
+        return deepest;
+    }
+
+    /** The generation of the chain's last rewind before this stamp was made, or 0. */
+    public int branch(Chain chain) {
+        return chain.lineage().stream()
+                .filter(start -> start.rewound() != null && start.generation() <= generation)
+                .mapToInt(GenerationStart::generation)
+                .reduce(0, Math::max);
     }
 
     /** Generations' numbers rise along a lineage, so one between a start's parent and its own is not on it. */

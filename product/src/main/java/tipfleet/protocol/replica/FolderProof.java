@@ -6,10 +6,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.LogStamp;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.protocol.chain.Settled;
 
 /**
@@ -28,6 +32,9 @@ public final class FolderProof {
 
     /** Only the first {@code soundCount} may stay. That is 0 unless it includes all that are sealed. */
     public record Differs(long soundCount) implements Finding {}
+
+    /** The fleet has rewound to an entry of the folder. What is left after that must be judged again. */
+    public record Cut(RewindPoint rewind) implements Finding {}
 
     /** The fleet's entry of that number is needed, and the chain has forgotten it. */
     public record Needs(long sequence) implements Finding {}
@@ -67,6 +74,13 @@ public final class FolderProof {
         return shared.orElse(0) >= last.settledCount();
     }
 
+    /** The rewind that has cut a chain's first entries short, if no more than rewinds part them from a later chain's. */
+    public static @Nullable RewindPoint rewindOf(Chain earlier, long count, Chain later) {
+        return earlier.lineage().isEmpty()
+                ? null
+                : new LogStamp(Terms.generation(earlier.version()), count).cutBy(later);
+    }
+
     /** Takes entries of the fleet's log that a peer or the archive gave. */
     public void learn(List<Settled> page) {
         page.forEach(entry -> fleets.put(entry.sequence(), entry));
@@ -74,6 +88,10 @@ public final class FolderProof {
 
     /** Each chain that it is given must {@linkplain #continues continue} the last. */
     public Finding judge(Chain granted) {
+        RewindPoint rewind = rewindOf(own, applied, granted);
+        if (rewind != null) {
+            return new Cut(rewind);
+        }
         learn(granted.recentSettled());
         OptionalLong shared = GenerationStart.sharedEntries(own, granted);
         if (Math.min(shared.orElse(mayHaveMissedARestore(granted) ? 0 : sealed), granted.settledCount()) < sealed) {

@@ -71,9 +71,13 @@ public record ImportPlan(
     public static ImportPlan of(Chain chain, StoreContents contents, Limits limits) {
         List<Settled> unapplied = contiguous(contents.applied(), contents.unapplied(), chain.recentSettled());
         boolean logGap = contents.applied() + unapplied.size() < chain.settledCount();
+        // A rewind has read its blocks back from the archive, and they may be more than any disk holds.
+        List<Settled> needed = unapplied.stream()
+                .filter(entry -> !chain.wasGivenUp(entry.sequence()))
+                .toList();
         Selection wanted = new Selection(contents.files(), limits);
 
-        boolean caughtUp = selectSettled(unapplied, wanted, limits) && !logGap;
+        boolean caughtUp = selectSettled(needed, wanted, limits) && !logGap;
         // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
         boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
         selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
@@ -95,7 +99,7 @@ public record ImportPlan(
         Set<BlockInfo> kept = new HashSet<>(contents.files());
         discard.forEach(kept::remove);
         boolean complete = contents.owed().isEmpty()
-                && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
+                && needed.stream().allMatch(entry -> kept.contains(entry.block()))
                 && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
         Holdings holdings = caughtUp ? holdings(chain, contents, kept, complete) : null;
         List<Settled> applicable = unapplied.stream()

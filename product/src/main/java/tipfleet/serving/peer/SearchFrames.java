@@ -23,7 +23,7 @@ import tipfleet.storage.search.Findings;
  * The frames of a search link. Each is one packet as a rule, and an idle link sends nothing.
  *
  * <pre>
- * search:   length (4) | index's id (1) | point (8) | key | top (8) | past index (4) | bottom (8) | limit (4)
+ * search:   length (4) | index's id (1) | point (8) | key | top (8) | past index (4) | bottom (8) | limit (4) | branch (4), unless it is 0
  * findings: length (4) | next height (8) | entries: height (8), index (4), length (4), value
  * </pre>
  *
@@ -46,7 +46,7 @@ final class SearchFrames {
 
     static ChannelHandler searchDecoder() {
         return new LengthFieldBasedFrameDecoder(
-                Integer.BYTES + BYTES_BESIDE_KEY + Index.LONGEST_KEY_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+                2 * Integer.BYTES + BYTES_BESIDE_KEY + Index.LONGEST_KEY_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
     }
 
     static ChannelHandler findingsDecoder() {
@@ -56,7 +56,7 @@ final class SearchFrames {
     static ByteBuf encode(Search search, ByteBufAllocator memory) {
         ScanRange range = search.range();
         int words = keyWords(search.kind());
-        int bytes = BYTES_BESIDE_KEY + words * Long.BYTES;
+        int bytes = BYTES_BESIDE_KEY + words * Long.BYTES + (search.branch() == 0 ? 0 : Integer.BYTES);
         ByteBuf out = memory.ioBuffer(Integer.BYTES + bytes);
         out.writeInt(bytes)
                 .writeByte(search.kind().id() | (range.ascending() ? ASCENDING : 0))
@@ -65,17 +65,18 @@ final class SearchFrames {
         for (int i = 0; i < words; i++) {
             out.writeLong(key.remaining() >= Long.BYTES ? key.getLong() : key.hasRemaining() ? key.getInt() : 0);
         }
-        return out.writeLong(range.top())
+        out.writeLong(range.top())
                 .writeInt(range.pastIndex())
                 .writeLong(range.bottom())
                 .writeInt(range.limit());
+        return search.branch() == 0 ? out : out.writeInt(search.branch());
     }
 
     /** Reads a search and has it answered. For an index that this release lacks, the answer is that nothing was searched. */
     static Findings answer(ByteBuf in, Indexes indexes, Function<Search, Findings> history) {
         int lead = in.readUnsignedByte();
         long point = in.readLong();
-        ByteBuf key = in.readSlice(in.readableBytes() - RANGE_BYTES);
+        ByteBuf key = in.readSlice((in.readableBytes() - RANGE_BYTES) / Long.BYTES * Long.BYTES);
         long top = in.readLong();
         int pastIndex = in.readInt();
         ScanRange range = new ScanRange(in.readLong(), top, lead >= ASCENDING, pastIndex, in.readInt());
@@ -86,7 +87,8 @@ final class SearchFrames {
                 lead == BlockBytesIndex.INSTANCE.id() ? BlockBytesIndex.INSTANCE : indexes.withId(lead & ~ASCENDING);
         return kind == null
                 ? new Findings(List.of(), range.start())
-                : history.apply(new Search(kind, new RunKey(point, readKey(key, kind)), range));
+                : history.apply(new Search(
+                        kind, new RunKey(point, readKey(key, kind)), range, in.isReadable() ? in.readInt() : 0));
     }
 
     static ByteBuf encode(Findings findings, ByteBufAllocator memory) {

@@ -7,8 +7,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.replica.FolderProof;
 import tipfleet.storage.archive.ObjectStore;
@@ -16,6 +18,7 @@ import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.StoreRewind;
 
 /**
  * Keeps a store out of use until a {@link FolderProof} holds. A replica whose folder is not the fleet's starts again on what is
@@ -38,10 +41,10 @@ final class FolderGuard {
     private boolean restarting;
     private @Nullable String trouble;
 
-    /** Starts the replica again, on no more than so many settled entries. It must not block. */
+    /** Starts the replica again, on what that leaves of its folder. It must not block. */
     @FunctionalInterface
     interface Restart {
-        void keeping(long settledCount);
+        void after(StoreRewind rewind);
     }
 
     FolderGuard(BlockStore store, Chain own, ObjectStore archive, LogReader log, Executor importer, Restart restart) {
@@ -52,7 +55,7 @@ final class FolderGuard {
         long sealed = store.inventory().sealedCount();
         hasSealed = sealed > 0;
         proof = new FolderProof(own, sealed, store.comparableEntries());
-        rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(0, LOST));
+        rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(StoreRewind.keeping(0), LOST));
     }
 
     boolean isProved() {
@@ -76,16 +79,21 @@ final class FolderGuard {
         if (restarting || granted.version() == 0) {
             return false;
         }
-        if (!FolderProof.continues(granted, last)) {
-            restart(Long.MAX_VALUE, "the coordinator may have lost blocks that it had settled");
+        RewindPoint rewind = isProved() ? FolderProof.rewindOf(last, last.settledCount(), granted) : null;
+        if (rewind != null) {
+            follow(rewind);
+            return false;
+        } else if (!FolderProof.continues(granted, last)) {
+            restart(StoreRewind.NONE, "the coordinator may have lost blocks that it had settled");
             return false;
         }
         last = granted;
         boolean refuted = isHashRefuted(granted);
         if (proof != null) {
-            judge(refuted ? new FolderProof.Differs(0) : proof.judge(granted), granted);
+            FolderProof.Finding finding = proof.judge(granted);
+            judge(refuted && !(finding instanceof FolderProof.Cut) ? new FolderProof.Differs(0) : finding, granted);
         } else if (refuted) {
-            restart(Long.MAX_VALUE, LOST);
+            restart(StoreRewind.NONE, LOST);
         }
         return proof == null && !refuted;
     }
@@ -101,6 +109,7 @@ final class FolderGuard {
     private void judge(FolderProof.Finding finding, Chain granted) {
         switch (finding) {
             case FolderProof.Proved _ -> proof = null;
+            case FolderProof.Cut(RewindPoint rewind) -> follow(rewind);
             case FolderProof.Needs(long sequence) -> {
                 log.read(sequence, granted);
                 trouble = log.trouble() == null
@@ -114,7 +123,7 @@ final class FolderGuard {
                         ? LOST
                         : LOST + ", and it keeps them until the archive can replace them: " + rebuildable.trouble();
             }
-            case FolderProof.Differs(long soundCount) -> restart(soundCount, LOST);
+            case FolderProof.Differs(long soundCount) -> restart(StoreRewind.keeping(soundCount), LOST);
         }
     }
 
@@ -131,12 +140,21 @@ final class FolderGuard {
         return catalog;
     }
 
-    private void restart(long soundCount, String reason) {
+    private void follow(RewindPoint rewind) {
+        restart(
+                StoreRewind.following(rewind),
+                "the fleet has rewound to block " + rewind.base().block());
+    }
+
+    private void restart(StoreRewind rewind, String reason) {
         if (!restarting) {
-            LOG.error("this replica is starting again, because {}. Every block is kept for `tipfleet export`", reason);
+            LOG.atLevel(rewind.cut() == null ? Level.ERROR : Level.INFO)
+                    .log(
+                            "this replica is starting again, because {}. Every block is kept for `tipfleet export`",
+                            reason);
             restarting = true;
             trouble = reason;
-            restart.keeping(soundCount);
+            restart.after(rewind);
         }
     }
 }

@@ -83,7 +83,7 @@ final class Replica implements AutoCloseable {
             Network network,
             Archive archive,
             ReplicaLoops loops,
-            long keptEntries,
+            StoreRewind rewind,
             FolderGuard.Restart restart,
             Resources parts)
             throws IOException {
@@ -93,9 +93,7 @@ final class Replica implements AutoCloseable {
         network.describeIn(metrics);
         DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
-        if (keptEntries != Long.MAX_VALUE) {
-            StoreRewind.rewind(data.path(), archive, keptEntries);
-        }
+        rewind.apply(data.path(), archive);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
         OwnerSearches peers =
                 parts.add(new OwnerSearches(network, loops.queries().next()));
@@ -162,18 +160,18 @@ final class Replica implements AutoCloseable {
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
-    /** Returns once the replica listens. Its store keeps no more than {@code keptEntries} of the settled log. */
+    /** Returns once the replica listens. */
     static Replica start(
             ReplicaSettings settings,
             Network network,
             Archive archive,
             ReplicaLoops loops,
-            long keptEntries,
+            StoreRewind rewind,
             FolderGuard.Restart restart)
             throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, archive, loops, keptEntries, restart, parts);
+            return new Replica(settings, network, archive, loops, rewind, restart, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;

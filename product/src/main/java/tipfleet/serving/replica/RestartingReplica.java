@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.store.StoreRewind;
 
 /** A replica that starts again within its process whenever its {@link FolderGuard} asks, since nothing else may restart it. */
 public final class RestartingReplica implements AutoCloseable {
@@ -26,7 +27,7 @@ public final class RestartingReplica implements AutoCloseable {
     public static RestartingReplica start(
             ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops) throws IOException {
         RestartingReplica replica = new RestartingReplica(settings, network, archive, loops);
-        replica.open(Long.MAX_VALUE);
+        replica.open(StoreRewind.NONE);
         return replica;
     }
 
@@ -38,21 +39,21 @@ public final class RestartingReplica implements AutoCloseable {
         }
     }
 
-    private synchronized void open(long keptEntries) throws IOException {
+    private synchronized void open(StoreRewind rewind) throws IOException {
         running = Replica.start(
                 settings,
                 network,
                 archive,
                 loops,
-                keptEntries,
-                kept -> Thread.ofPlatform().name("restart").start(Lifecycle.orCrash(() -> restart(kept))));
+                rewind,
+                next -> Thread.ofPlatform().name("restart").start(Lifecycle.orCrash(() -> restart(next))));
     }
 
-    private synchronized void restart(long keptEntries) {
+    private synchronized void restart(StoreRewind rewind) {
         if (running != null) {
             close();
             try {
-                open(keptEntries);
+                open(rewind);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

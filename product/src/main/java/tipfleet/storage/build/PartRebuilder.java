@@ -82,7 +82,10 @@ public final class PartRebuilder {
             for (long first = run.first(); first <= run.last(); first += policy.segmentBlocks()) {
                 long last = Math.min(run.last(), first + policy.segmentBlocks() - 1);
                 Part soFar = new Part(
-                        new SortedRun(run.kind(), run.first(), last, run.mark(), run.partBits(), run.format()),
+                        last == run.last()
+                                ? run
+                                : new SortedRun(
+                                        run.kind(), run.first(), last, run.mark(), run.partBits(), run.format()),
                         part.index());
                 try (PartFiles.Draft newer = cut(soFar, first, shards, whole);
                         PartFiles.Draft before = older) {

@@ -73,7 +73,7 @@ public final class SegmentSealer {
      * @return {@link TaskStep#IDLE} if there is no whole segment, or if it is sealed and this replica has cut its parts
      */
     public TaskStep step(Catalog catalog, List<Settled> window, Duties duties) throws IOException {
-        Segment segment = policy.firstSegment(window);
+        Segment segment = policy.firstSegment(window, standing::wasRewoundTo);
         pressure.sealingOverdue = segment != null
                 && policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
         if (segment == null || !duties.areKnown()) {

@@ -2,6 +2,7 @@ package tipfleet.storage.build;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
@@ -75,7 +76,12 @@ final class SegmentSource implements PartSource {
     @Override
     public void archiveTargets() throws IOException {
         if (!archived) {
-            protection.protect(served, this::upload, files);
+            // Those that a rewind has abandoned may be many, and were mostly sealed before.
+            List<BlockInfo> bare = new ArrayList<>(served);
+            bare.removeAll(protection.withParity(served.stream()
+                    .filter(block -> !finalBlocks.contains(block))
+                    .toList()));
+            protection.protect(bare, this::upload, files);
             blocks.archiveMembers(finalBlocks);
             archived = true;
         }

@@ -1,7 +1,5 @@
 package tipfleet.storage.catalog;
 
-import static tipfleet.storage.catalog.CatalogFormat.stamp;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +17,7 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
@@ -40,6 +39,9 @@ import tipfleet.storage.run.StoredCatalog;
  *
  * <p>What is put back may be of a history that a restore has ended. So each name carries a {@link LogStamp}, and a reader passes over
  * those that are not of its chain. One with a {@link LogHash} is also compared with the chain's.
+ *
+ * <p>A rewind changes nothing here. A catalog that goes beyond it is read as {@linkplain Catalog#upTo what is left}, and is collected
+ * like any old one.
  */
 public final class ArchivedCatalogs {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedCatalogs.class);
@@ -280,7 +282,11 @@ public final class ArchivedCatalogs {
                 && catalog.hasOnlyFilteredRuns()
                 && lastRead.keySet().stream().allMatch(key -> key.startsWith(CatalogFormat.ONE.prefix()));
         return (isOld ? CatalogFormat.ONE : CatalogFormat.TWO)
-                .key(catalog, content, LogStamp.of(standing.chain(), catalog.settledCount()));
+                .key(catalog, content, standing.stamp(catalog.settledCount()));
+    }
+
+    private LogStamp stamp(String key) {
+        return CatalogFormat.stamp(key).keptBy(standing.chain());
     }
 
     private List<StoredObject> listOwn(Duration timeout) throws IOException {
@@ -315,8 +321,14 @@ public final class ArchivedCatalogs {
 
     private Look compare(Map<String, Catalog> alreadyRead, Duration timeout) throws IOException {
         Catalog known = newest;
-        List<StoredObject> listed = listing.own(listing.newest(timeout));
+        int branch = standing.branch();
+        List<StoredObject> listed = listing.own(listing.newest(timeout)).stream()
+                .limit(CatalogListing.NEWEST)
+                .toList();
         Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
+        if (branch != standing.branch()) {
+            return compare(alreadyRead, timeout);
+        }
         lastRead = sound;
         List<String> counted = listed.stream()
                 .map(StoredObject::key)
@@ -353,8 +365,9 @@ public final class ArchivedCatalogs {
         for (StoredObject object : listed) {
             Catalog one =
                     alreadyRead.containsKey(object.key()) ? alreadyRead.get(object.key()) : read(object.key(), timeout);
+            RewindPoint rewind = CatalogFormat.stamp(object.key()).cutBy(standing.chain());
             if (one != null) {
-                sound.put(object.key(), one);
+                sound.put(object.key(), rewind == null ? one : one.upTo(rewind));
             }
         }
         return sound;

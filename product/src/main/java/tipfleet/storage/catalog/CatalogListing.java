@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogStamp;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 
@@ -44,7 +46,9 @@ final class CatalogListing {
                 listed.addAll(page);
                 more = page.size() == wanted;
                 after = more ? page.getLast().key() : null;
-                wanted -= own(page).size();
+                wanted -= (int) own(page).stream()
+                        .filter(each -> CatalogFormat.stamp(each.key()).isOf(chain.get()))
+                        .count();
             }
         }
         return bestFirst(listed);
@@ -71,11 +75,19 @@ final class CatalogListing {
         return bestFirst(all);
     }
 
-    /** Those whose stamps are of this history. */
+    /** Those of this history, best first. One that a rewind has cut ranks by what is left of it, below any that was published since. */
     List<StoredObject> own(List<StoredObject> listed) {
+        Chain present = chain.get();
+        Function<StoredObject, LogStamp> kept =
+                each -> CatalogFormat.stamp(each.key()).keptBy(present);
         return listed.stream()
-                .filter(each -> CatalogFormat.isCatalog(each.key())
-                        && CatalogFormat.stamp(each.key()).isOf(chain.get()))
+                .filter(each ->
+                        CatalogFormat.isCatalog(each.key()) && kept.apply(each).isOf(present))
+                .sorted(Comparator.comparing(
+                        kept,
+                        Comparator.comparingLong(LogStamp::settledCount)
+                                .thenComparingInt(stamp -> stamp.branch(present))
+                                .reversed()))
                 .toList();
     }
 

@@ -26,7 +26,7 @@ import tipfleet.storage.run.Catalog;
 public final class FleetStanding {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private record Heard(Chain chain, BooleanSupplier leased, LogWitness peers, boolean alone) {}
+    private record Heard(Chain chain, BooleanSupplier leased, LogWitness peers, boolean alone, int branch) {}
 
     private final ObjectStore archive;
     private final Function<Settled, Testimony> disk;
@@ -35,7 +35,7 @@ public final class FleetStanding {
     private final Set<Catalog> refuted = ConcurrentHashMap.newKeySet();
 
     /** Until it is told of a chain, a store takes up no catalog and publishes none. */
-    private volatile Heard heard = new Heard(Chain.EMPTY, () -> false, LogWitness.NONE, false);
+    private volatile Heard heard = new Heard(Chain.EMPTY, () -> false, LogWitness.NONE, false, 0);
 
     public FleetStanding(ObjectStore archive, Function<Settled, Testimony> disk) {
         this.disk = disk;
@@ -44,12 +44,17 @@ public final class FleetStanding {
 
     /** Takes the newest chain with which the store agrees, and the means to ask whether a leader's lease is in force. */
     public void follow(Chain chain, BooleanSupplier leased, LogWitness peers) {
-        heard = new Heard(chain, leased, peers, false);
+        heard = new Heard(
+                chain,
+                leased,
+                peers,
+                false,
+                new LogStamp(Terms.generation(chain.version()), chain.settledCount()).branch(chain));
     }
 
     /** Makes the store the whole fleet, with no coordinator, as in a benchmark. */
     public void standAlone() {
-        heard = new Heard(Chain.EMPTY, () -> true, LogWitness.NONE, true);
+        heard = new Heard(Chain.EMPTY, () -> true, LogWitness.NONE, true, 0);
     }
 
     public Chain chain() {
@@ -62,6 +67,23 @@ public final class FleetStanding {
      */
     public boolean namesContent() {
         return heard.alone() || !chain().lineage().isEmpty();
+    }
+
+    /** The generation of the last rewind, or 0. */
+    public int branch() {
+        return heard.branch();
+    }
+
+    /** Whether a rewind went back to that entry. A catalog may end there, so every replica's segment must. */
+    public boolean wasRewoundTo(Settled entry) {
+        return branch() != 0
+                && chain().rewinds().stream().anyMatch(each -> each.base().equals(entry));
+    }
+
+    /** A catalog from after a rewind has truncated runs, which a reader that is unaware of it would take for replaced ones. */
+    LogStamp stamp(long settledCount) {
+        return new LogStamp(
+                Math.max(branch(), LogStamp.of(chain(), settledCount).generation()), settledCount);
     }
 
     /** Whether the chain has so many entries. Nothing would tell this replica if a restore took later ones back. */

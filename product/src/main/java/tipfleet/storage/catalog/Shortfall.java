@@ -16,7 +16,8 @@ public record Shortfall(Catalog known, Catalog archived, long blocksFrom) {
     /** Null if nothing is short. {@code namedCount} is the most that a catalog's name claims, whether or not it can be read. */
     static @Nullable Shortfall of(Catalog known, Catalog archived, long namedCount) {
         long sealedTop = namedCount >= known.settledCount() ? known.topHeight() : archived.topHeight();
-        Shortfall found = new Shortfall(known, archived, Math.max(known.firstHeight(), sealedTop + 1));
+        Shortfall found =
+                new Shortfall(known.withoutDroppedBy(archived), archived, Math.max(known.firstHeight(), sealedTop + 1));
         return found.runs().isEmpty() ? null : found;
     }
 

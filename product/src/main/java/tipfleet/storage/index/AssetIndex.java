@@ -48,6 +48,11 @@ public final class AssetIndex extends Index {
     }
 
     @Override
+    public boolean canTruncate() {
+        return true;
+    }
+
+    @Override
     public Reducer newReducer() {
         return new Oldest();
     }

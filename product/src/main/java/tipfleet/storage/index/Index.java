@@ -62,6 +62,11 @@ public abstract class Index {
     /** About how large a run of such blocks is, which decides its number of parts. With {@code whole}, it keeps transactions themselves. */
     public abstract long estimateBytes(Totals blocks, boolean whole);
 
+    /** Whether a run stays right without its entries above some height. If not, a rewind drops the run, and its lower heights are cut again. */
+    public boolean canTruncate() {
+        return isKnown() && mergeRule != MergeRule.REDUCED;
+    }
+
     /** An index whose rule is {@link MergeRule#REDUCED} must override this. */
     public Reducer newReducer() {
         throw new IllegalStateException(name + " has no reducer");

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
@@ -85,7 +86,7 @@ public final class ProtectedBlocks {
     /** Like {@link #protect}, for those that no parity object names. It fails if the store refuses to give one, which may be whole. */
     public void complete(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
         List<BlockInfo> bare = new ArrayList<>(sealed);
-        parity.covering(sealed).forEach(stripe -> bare.removeAll(stripe.blocks()));
+        bare.removeAll(withParity(sealed));
         protect(
                 bare,
                 block -> {
@@ -94,6 +95,14 @@ public final class ProtectedBlocks {
                     return uploaded;
                 },
                 scratch);
+    }
+
+    /** Those of the blocks that a parity object names. */
+    public List<BlockInfo> withParity(List<BlockInfo> some) throws IOException {
+        return parity.covering(some).stream()
+                .flatMap(stripe -> stripe.blocks().stream())
+                .filter(Set.copyOf(some)::contains)
+                .toList();
     }
 
     /** Reads back the parity of those blocks, and writes it for any that has none. */

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
@@ -177,14 +178,15 @@ public final class LocalRuns implements AutoCloseable {
     /** Takes over a complete file. Its name need not be durable: a part that is lost is fetched or built again. */
     public void install(Part part, Path file) throws IOException {
         DurableFiles.sync(file);
-        synchronized (this) {
-            if (!has(part)) {
-                Path path = DurableFiles.createDirectories(folder)
-                        .resolve(part.run().name() + "." + part.index());
-                long size = Files.size(file);
-                Files.move(file, path, StandardCopyOption.ATOMIC_MOVE);
-                register(new LocalPart(part, path, size));
-            }
+        place(part, file);
+    }
+
+    private synchronized void place(Part part, Path file) throws IOException {
+        if (!has(part)) {
+            Path path = DurableFiles.createDirectories(folder).resolve(fileName(part));
+            long size = Files.size(file);
+            Files.move(file, path, StandardCopyOption.ATOMIC_MOVE);
+            register(new LocalPart(part, path, size));
         }
     }
 
@@ -224,6 +226,20 @@ public final class LocalRuns implements AutoCloseable {
         if (!above.isEmpty()) {
             DurableFiles.sync(DurableFiles.createDirectories(folder));
         }
+    }
+
+    /** Durably leaves what {@link SortedRun#upTo} does of each part. Nothing may be reading them. */
+    public void truncate(Settled base) throws IOException {
+        for (LocalPart held : List.copyOf(all.values())) {
+            SortedRun left = held.part().run().upTo(base);
+            if (!held.part().run().equals(left)) {
+                if (left != null) {
+                    place(new Part(left, held.part().index()), held.path());
+                }
+                delete(held);
+            }
+        }
+        DurableFiles.sync(folder);
     }
 
     /** Takes a part out of use at once. It does not block; {@link #deleteDamaged} does the rest. */
@@ -317,6 +333,10 @@ public final class LocalRuns implements AutoCloseable {
                 .filter(held -> held.run().equals(run))
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static String fileName(Part part) {
+        return part.run().localName() + "." + part.index();
     }
 
     private static @Nullable Part parse(String fileName, Indexes indexes) {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.shard.Shards;
@@ -30,13 +31,15 @@ import tipfleet.storage.index.Indexes;
  * @param top the entry of the highest sealed block, or null
  * @param logHash that of the settled log up to {@code top}; null if it has yet to be worked out
  * @param allRuns by kind, and then oldest first. Some may be of indexes that this release lacks
+ * @param dropped null until a rewind has cut it
  */
 public record Catalog(
         long salt,
         @Nullable BlockHeader first,
         @Nullable Settled top,
         @Nullable LogHash logHash,
-        List<SizedRun> allRuns) {
+        List<SizedRun> allRuns,
+        @Nullable DroppedRuns dropped) {
     private static final Comparator<Index> KINDS =
             Comparator.comparingInt(Index::id).thenComparing(Index::name);
 
@@ -45,7 +48,8 @@ public record Catalog(
                     (SizedRun each) -> each.run().kind(), KINDS)
             .thenComparingLong(each -> each.run().first())
             .thenComparingLong(each -> -each.run().last())
-            .thenComparingInt(each -> -each.run().format().version())
+            .thenComparing(SizedRun::run, SortedRun.OLDEST_FIRST.reversed())
+            .thenComparingInt(each -> -each.level())
             .thenComparingInt(each -> -each.run().partBits())
             .thenComparingLong(SizedRun::bytes)
             .thenComparingLong(each -> each.run().mark())
@@ -62,6 +66,15 @@ public record Catalog(
         }
         allRuns = List.copyOf(widest);
         logHash = top == null ? LogHash.EMPTY : logHash;
+    }
+
+    public Catalog(
+            long salt,
+            @Nullable BlockHeader first,
+            @Nullable Settled top,
+            @Nullable LogHash logHash,
+            List<SizedRun> allRuns) {
+        this(salt, first, top, logHash, allRuns, null);
     }
 
     /** One with no log hash. */
@@ -143,16 +156,58 @@ public record Catalog(
         LogHash extended =
                 logHash != null && logHash.count() == entries.getFirst().sequence() ? logHash.plus(entries) : null;
         return join(new Catalog(
-                shards.salt(), segment.finalBlocks().getFirst().header(), entries.getLast(), extended, cut));
+                shards.salt(), segment.finalBlocks().getFirst().header(), entries.getLast(), extended, cut, dropped));
     }
 
     /** This catalog with merged runs in the place of their inputs. */
     public Catalog with(List<SizedRun> merged) {
-        return join(new Catalog(salt, first, top, merged));
+        return join(new Catalog(salt, first, top, null, merged, dropped));
+    }
+
+    /** What is left of it after that rewind. */
+    public Catalog upTo(RewindPoint rewind) {
+        Settled base = rewind.base();
+        if (reach() <= base.sequence()) {
+            return this;
+        }
+        List<SizedRun> left = allRuns.stream()
+                .flatMap(each -> Stream.ofNullable(each.run().upTo(base))
+                        .map(run -> new SizedRun(run, each.level(), each.bytes())))
+                .toList();
+        return new Catalog(salt, first, base, logHash == null ? null : rewind.logHash(), left, droppedBy(rewind));
+    }
+
+    /** It includes what an earlier rewind has dropped, as far as that has not been cut again. */
+    private DroppedRuns droppedBy(RewindPoint rewind) {
+        long height = rewind.base().block().height();
+        long from = Math.min(height + 1, dropped == null ? Long.MAX_VALUE : dropped.fromHeight());
+        long covered = -1;
+        for (SizedRun each : allRuns) {
+            if (each.run().upTo(rewind.base()) == null) {
+                from = Math.min(from, each.run().first());
+            } else if (!each.run().kind().canTruncate()) {
+                covered = Math.max(covered, each.run().last());
+            }
+        }
+        return new DroppedRuns(rewind.generation(), Math.max(from, covered + 1), height);
+    }
+
+    /** This catalog without the runs that a rewind has taken from the other. */
+    public Catalog withoutDroppedBy(Catalog other) {
+        DroppedRuns newer = DroppedRuns.join(dropped, other.dropped);
+        if (newer == null || newer.equals(dropped)) {
+            return this;
+        }
+        List<SizedRun> left = allRuns.stream()
+                .filter(each -> each.run().kind().canTruncate()
+                        || each.run().last() < firstHeight()
+                        || !newer.overrules(each.run(), dropped))
+                .toList();
+        return new Catalog(salt, first, top, logHash, left, newer);
     }
 
     public Catalog withLogHash(@Nullable LogHash hash) {
-        return new Catalog(salt, first, top, hash, allRuns);
+        return new Catalog(salt, first, top, hash, allRuns, dropped);
     }
 
     /** Joins the others in turn, if they pass the test. One that would add nothing is not tested. */
@@ -180,7 +235,9 @@ public record Catalog(
                 lowest,
                 leading.top,
                 leading.logHash,
-                Stream.concat(allRuns.stream(), other.allRuns.stream()).toList());
+                Stream.concat(withoutDroppedBy(other).allRuns.stream(), other.withoutDroppedBy(this).allRuns.stream())
+                        .toList(),
+                DroppedRuns.join(dropped, other.dropped));
     }
 
     /** An imported past ends below the log's first entry. */

@@ -28,9 +28,9 @@ final class HashLayout {
     HashLayout(Part part, Shards shards) {
         this.part = part;
         SortedRun run = part.run();
-        pages = Math.toIntExact(Math.ceilDiv(runPages(run.format(), run.last() - run.first()), run.partCount()));
+        pages = Math.toIntExact(Math.ceilDiv(runPages(run.format(), run.storedLast() - run.first()), run.partCount()));
         riceBits = riceBits(run.format());
-        heightBits = bitsOf(run.last() - run.first());
+        heightBits = bitsOf(run.storedLast() - run.first());
         seal = Shards.mix(Shards.mix(Shards.seed(run.name()), part.index()), shards.salt());
     }
 

@@ -46,7 +46,7 @@ final class HashPartReader implements PartReader {
             throw new IllegalArgumentException(part() + " can only be searched newest first");
         }
         long prefix = HashLayout.prefix(search.key().point());
-        Cursor entry = new Cursor(prefix, prefix, LOOK_UP_PAGES).atHome();
+        RunCursor entry = new Cursor(prefix, prefix, LOOK_UP_PAGES).atHome();
         while (found.size() < search.limit() && entry.next()) {
             if (search.range().contains(entry.height, entry.index)) {
                 found.add(entry.copy());
@@ -73,7 +73,8 @@ final class HashPartReader implements PartReader {
 
     @Override
     public void verify() throws IOException {
-        Cursor pages = (Cursor) scan(part());
+        Cursor pages = new Cursor(0, HashLayout.prefix(part().lastPoint()), SCAN_BYTES / HashPage.BYTES);
+        pages.enter(0);
         while (pages.page < layout.pages || pages.spills) {
             pages.enter(pages.page + 1);
         }
@@ -117,9 +118,9 @@ final class HashPartReader implements PartReader {
             valueLength = bytes.length;
         }
 
-        Cursor atHome() throws IOException {
+        RunCursor atHome() throws IOException {
             enter(layout.home(firstPrefix));
-            return this;
+            return TruncatedCursor.of(part().run(), this);
         }
 
         @Override

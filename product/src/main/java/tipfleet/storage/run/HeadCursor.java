@@ -1,8 +1,6 @@
 package tipfleet.storage.run;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import tipfleet.storage.index.Index;
 
 /**
@@ -11,7 +9,7 @@ import tipfleet.storage.index.Index;
  */
 final class HeadCursor extends RunCursor {
     private final RunCursor input;
-    private final int keyBytes;
+    private final Index kind;
     private final int headEntries;
     private final int cellBits;
 
@@ -23,7 +21,7 @@ final class HeadCursor extends RunCursor {
 
     HeadCursor(RunCursor input, Index kind, RunPolicy policy) {
         this.input = input;
-        keyBytes = kind.keyBytes();
+        this.kind = kind;
         headEntries = kind.headEntries(policy.wholePerAccount());
         cellBits = policy.cellBits();
     }
@@ -40,13 +38,13 @@ final class HeadCursor extends RunCursor {
         copyFrom(input);
         ofPoint++;
         if (!kept) {
-            becomeBitmap();
+            foldRest();
         }
         return true;
     }
 
-    private void becomeBitmap() throws IOException {
-        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyBytes);
+    private void foldRest() throws IOException {
+        byte[] key = key(kind);
         HeightBitmap older = new HeightBitmap(height, cellBits);
         do {
             if (input.isBitmap()) {
@@ -57,11 +55,6 @@ final class HeadCursor extends RunCursor {
             hasInput = input.next();
         } while (hasInput && input.point == point);
         moved = true;
-        byte[] value = older.toValue();
-        bytes = ByteBuffer.allocate(keyBytes + value.length).put(key).put(value).array();
-        keyAt = 0;
-        index = RunEntry.MORE;
-        valueAt = keyBytes;
-        valueLength = value.length;
+        becomeBitmap(older, key);
     }
 }

@@ -62,6 +62,14 @@ public final class HeightBitmap {
         }
     }
 
+    /** Its cells up to a lower top, and that top's cell in any case. */
+    HeightBitmap upTo(long lowerTop) {
+        int from = bitOf(lowerTop);
+        HeightBitmap lower = new HeightBitmap(lowerTop, cellBits, cells.get(from, Math.max(from, cells.length())));
+        lower.add(lowerTop, lowerTop);
+        return lower;
+    }
+
     byte[] toValue() {
         byte[] bits = cells.toByteArray();
         return ByteBuffer.allocate(1 + bits.length)

@@ -59,7 +59,7 @@ final class ListPartReader implements PartReader {
         RunKey key = search.key();
         ScanRange range = search.range();
         List<RunEntry> newest = new ArrayList<>();
-        Cursor entry = cursorAt(key.point(), Long.MAX_VALUE);
+        RunCursor entry = cursorAt(key.point(), Long.MAX_VALUE);
         while ((range.ascending() || newest.size() < range.limit()) && entry.next()) {
             if (entry.isBitmap() && entry.point == key.point()) {
                 return new Head(newest, HeightBitmap.of(entry));
@@ -72,14 +72,14 @@ final class ListPartReader implements PartReader {
     }
 
     /** A cursor before a point's entries from that height down. Old parts are mostly in the archive, so it reads their pages together. */
-    private Cursor cursorAt(long point, long height) throws IOException {
+    private RunCursor cursorAt(long point, long height) throws IOException {
         int page = pageBefore(point, height);
         if (part.run().format().isFiltered() || layout.pageCount() == 0) {
-            return new Cursor(page, point, 0);
+            return TruncatedCursor.of(part.run(), new Cursor(page, point, 0));
         }
         Cursor cursor = new Cursor(page, point, LONGEST_FIRST_READ_BYTES);
         cursor.readLimit = endOf(point);
-        return cursor;
+        return TruncatedCursor.of(part.run(), cursor);
     }
 
     /** The end of the last page that can have this point. */
@@ -90,7 +90,7 @@ final class ListPartReader implements PartReader {
     private void findDown(RunKey key, ScanRange range, List<RunEntry> found) throws IOException {
         boolean bounded = part.run().kind().mergeRule() != MergeRule.NEWEST;
         byte[] wanted = key.bytes().array();
-        Cursor entry = cursorAt(key.point(), bounded ? range.top() : Long.MAX_VALUE);
+        RunCursor entry = cursorAt(key.point(), bounded ? range.top() : Long.MAX_VALUE);
         while (found.size() < range.limit() && entry.next()) {
             if (!entry.hasKey(key.point(), wanted)) {
                 continue;
@@ -110,8 +110,9 @@ final class ListPartReader implements PartReader {
         int start = pageBefore(key.point(), range.bottom() - 1);
         boolean more = true;
         while (more && found.size() < range.limit()) {
-            Cursor entry = new Cursor(start, key.point(), 0);
-            entry.endPage = end;
+            Cursor pages = new Cursor(start, key.point(), 0);
+            pages.endPage = end;
+            RunCursor entry = TruncatedCursor.of(part.run(), pages);
             List<RunEntry> newestFirst = new ArrayList<>();
             while (entry.next() && (entry.point != key.point() || entry.height >= range.bottom())) {
                 more &= entry.point == key.point() && entry.height <= range.top();
@@ -135,7 +136,7 @@ final class ListPartReader implements PartReader {
             all.readLimit = endOf(range.lastPoint());
         }
         boolean _ = all.nextPage();
-        return all;
+        return TruncatedCursor.of(part.run(), all);
     }
 
     @Override

@@ -44,7 +44,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         List<SizedRun> merges = new ArrayList<>();
         for (int level = 0; level < PERIOD_LEVEL; level++) {
             for (Index kind : policy.indexes().all()) {
-                plan(kind, inputs(mergeable(catalog, kind), kind, level), level + 1)
+                plan(kind, inputs(mergeable(catalog, kind, level), kind, level), level + 1)
                         .ifPresent(merges::add);
             }
         }
@@ -55,7 +55,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
             }
         }
         for (Index kind : policy.indexes().all()) {
-            List<SizedRun> ready = mergeable(catalog, kind).stream()
+            List<SizedRun> ready = mergeable(catalog, kind, PERIOD_LEVEL).stream()
                     .filter(each -> !folding || catalog.isFolded(each.run()))
                     .toList();
             plan(kind, inputs(ready, kind, PERIOD_LEVEL), RunPolicy.HIGHEST_LEVEL)
@@ -66,11 +66,16 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         return merges;
     }
 
-    /** A tip from before an import must not see it, and a reduced entry cannot be split again at the fleet's first block. */
-    private static List<SizedRun> mergeable(Catalog catalog, Index kind) {
+    /**
+     * A reduced entry cannot be split again. A tip from before an import must not see it, so no merge crosses the fleet's first block. And
+     * a run that a rewind cannot truncate must be cut again from its blocks, so it stays short until no ordinary fork can reach it.
+     */
+    private List<SizedRun> mergeable(Catalog catalog, Index kind, int level) {
+        long highest = catalog.topHeight() - (level == 0 || kind.canTruncate() ? 0 : policy.forkHeights());
         return kind.mergeRule() == MergeRule.REDUCED
                 ? catalog.runs(kind).stream()
-                        .filter(each -> each.run().first() >= catalog.firstHeight())
+                        .filter(each -> each.run().first() >= catalog.firstHeight()
+                                && each.run().last() <= highest)
                         .toList()
                 : catalog.runs(kind);
     }
@@ -78,7 +83,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     /** Whether half as many runs again have piled up behind a merge, so that it should not be paced. Those of periods are long, and never hurry. */
     public boolean isOverdue(SizedRun merge, Catalog catalog) {
         Index kind = merge.run().kind();
-        long waiting = catalog.runs(kind).stream()
+        long waiting = mergeable(catalog, kind, merge.level() - 1).stream()
                 .dropWhile(each -> each.run().first() < merge.run().first() || each.level() != merge.level() - 1)
                 .takeWhile(each -> each.level() == merge.level() - 1)
                 .count();

@@ -3,6 +3,7 @@ package tipfleet.storage.run;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import tipfleet.protocol.ledger.Bytes;
@@ -48,6 +49,23 @@ public abstract class RunCursor {
     final void readKey(int at, Index kind, Shards shards) {
         keyAt = at;
         point = kind.point(shards, bytes, at);
+    }
+
+    final byte[] key(Index kind) {
+        return Arrays.copyOfRange(bytes, keyAt, keyAt + kind.keyBytes());
+    }
+
+    final void becomeBitmap(HeightBitmap bitmap, byte[] key) {
+        byte[] value = bitmap.toValue();
+        bytes = ByteBuffer.allocate(key.length + value.length)
+                .put(key)
+                .put(value)
+                .array();
+        keyAt = 0;
+        height = bitmap.top();
+        index = RunEntry.MORE;
+        valueAt = key.length;
+        valueLength = value.length;
     }
 
     final RunEntry copy() {

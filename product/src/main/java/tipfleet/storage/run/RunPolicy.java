@@ -1,6 +1,7 @@
 package tipfleet.storage.run;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -65,6 +66,11 @@ public record RunPolicy(
 
     /** The segment that these entries begin with, or null if it is not complete yet. */
     public @Nullable Segment firstSegment(List<Settled> entries) {
+        return firstSegment(entries, _ -> false);
+    }
+
+    /** The same, if a segment must also end with any final block that passes the test. */
+    public @Nullable Segment firstSegment(List<Settled> entries, Predicate<Settled> ends) {
         int blocks = 0;
         long bytes = 0;
         for (int i = 0; i < entries.size(); i++) {
@@ -73,7 +79,8 @@ public record RunPolicy(
                 bytes += entries.get(i).block().sizeBytes();
                 if ((blocks >= segmentBlocks && bytes >= segmentBytes)
                         || blocks >= LONGEST_SEGMENT_MULTIPLE * segmentBlocks
-                        || bytes >= LARGEST_SEGMENT_BYTES) {
+                        || bytes >= LARGEST_SEGMENT_BYTES
+                        || ends.test(entries.get(i))) {
                     return new Segment(entries.subList(0, i + 1));
                 }
             }
@@ -104,6 +111,11 @@ public record RunPolicy(
                             new SortedRun(kind, first, blocks.getLast().height(), mark, bits), 0, bytes);
                 })
                 .toList();
+    }
+
+    /** As usual that is 1,024, just more than the deepest fork that needs no operator. */
+    long forkHeights() {
+        return 4L * fanIn * segmentBlocks;
     }
 
     /** A cell of a {@link HeightBitmap} is about as long as a run of the highest level. */

@@ -13,14 +13,15 @@ public record StoredCatalog(
         @Nullable BlockHeader first,
         @Nullable Settled top,
         @Nullable LogHash logHash,
-        List<Sized> runs) {
+        List<Sized> runs,
+        @Nullable DroppedRuns dropped) {
     /** A {@link SizedRun}. The parameters are the three numbers of its {@link RunFormat}, or none if that is the usual one. */
     public record Sized(Run run, int level, long bytes, List<Long> parameters) {
         static Sized of(SizedRun sized) {
             SortedRun run = sized.run();
             RunFormat format = run.format();
             return new Sized(
-                    new Run(run.kind().name(), run.first(), run.last(), run.mark(), run.partBits()),
+                    new Run(run.kind().name(), run.first(), run.last(), run.mark(), run.partBits(), run.truncation()),
                     sized.level(),
                     sized.bytes(),
                     format.isFiltered()
@@ -36,14 +37,22 @@ public record StoredCatalog(
                             parameters.get(1),
                             parameters.get(2).intValue());
             return new SizedRun(
-                    new SortedRun(indexes.named(run.kind), run.first, run.last, run.mark, run.partBits, format),
+                    new SortedRun(
+                            indexes.named(run.kind),
+                            run.first,
+                            run.last,
+                            run.mark,
+                            run.partBits,
+                            format,
+                            run.truncation),
                     level,
                     bytes);
         }
     }
 
     /** A {@link SortedRun}, with its index by name. */
-    public record Run(String kind, long first, long last, long mark, int partBits) {}
+    public record Run(
+            String kind, long first, long last, long mark, int partBits, SortedRun.@Nullable Truncation truncation) {}
 
     public static StoredCatalog of(Catalog catalog) {
         return new StoredCatalog(
@@ -51,7 +60,8 @@ public record StoredCatalog(
                 catalog.first(),
                 catalog.top(),
                 catalog.logHash(),
-                catalog.allRuns().stream().map(Sized::of).toList());
+                catalog.allRuns().stream().map(Sized::of).toList(),
+                catalog.dropped());
     }
 
     /** The catalog, for a reader that has those indexes. */
@@ -61,6 +71,7 @@ public record StoredCatalog(
                 first,
                 top,
                 logHash,
-                runs.stream().map(each -> each.resolve(indexes)).toList());
+                runs.stream().map(each -> each.resolve(indexes)).toList(),
+                dropped);
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.catalog.FleetStanding;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.duty.TaskStep;
@@ -27,6 +28,7 @@ final class Archiver {
     private final HistoryTiming timing;
     private final SharedHistory history;
     private final HistoryJobs jobs;
+    private final FleetStanding standing;
     private final Settler settler;
     private final RunPolicy policy;
     private final DiskBudget budget;
@@ -42,6 +44,7 @@ final class Archiver {
     Archiver(
             SharedHistory history,
             HistoryJobs jobs,
+            FleetStanding standing,
             Settler settler,
             RunPolicy policy,
             DiskBudget budget,
@@ -50,6 +53,7 @@ final class Archiver {
         this.budget = budget;
         this.history = history;
         this.jobs = jobs;
+        this.standing = standing;
         this.settler = settler;
         this.policy = policy;
     }
@@ -91,7 +95,7 @@ final class Archiver {
             return TaskStep.WORKED;
         }
         List<Settled> uncut = window.settledFrom(cutCount);
-        Segment segment = policy.firstSegment(uncut);
+        Segment segment = policy.firstSegment(uncut, standing::wasRewoundTo);
         TaskStep step = jobs.sealSegment(newest, uncut);
         if (step == TaskStep.IDLE && segment != null && jobs.duties().areKnown()) {
             cutCount += segment.entries().size();
@@ -107,7 +111,7 @@ final class Archiver {
     private boolean isCut(Catalog catalog, Window window) {
         long reached = cutCount;
         for (int behind = 0; reached < catalog.settledCount(); behind++) {
-            Segment segment = policy.firstSegment(window.settledFrom(reached));
+            Segment segment = policy.firstSegment(window.settledFrom(reached), standing::wasRewoundTo);
             if (segment == null || behind == MOST_SEGMENTS_BEHIND) {
                 return true;
             }

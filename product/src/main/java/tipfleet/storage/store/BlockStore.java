@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class BlockStore implements AutoCloseable {
     private final RetiredBlocks retired;
     private final Settler settler;
     private final WindowKeeper keeper;
+    private final FleetStanding standing;
     private final SharedHistory history;
     private final SealedHistory sealed;
     private final Archiver archiver;
@@ -114,7 +116,7 @@ public final class BlockStore implements AutoCloseable {
         room = new WindowRoom(settler, files, uploader, staging, budget);
 
         // Sealed history.
-        FleetStanding standing = new FleetStanding(archive, this::testify);
+        standing = new FleetStanding(archive, this::testify);
         ArchivedCatalogs catalogs =
                 new ArchivedCatalogs(archive, standing, sealedFile.get().catalog(), indexes);
         history = new SharedHistory(
@@ -122,7 +124,7 @@ public final class BlockStore implements AutoCloseable {
                 new ArchivedRuns(archive, counters.archiveReads, readTurns),
                 catalogs,
                 () -> sealedFile.get().catalog(),
-                peers,
+                (owners, search) -> peers.ask(owners, search.on(standing.branch())),
                 pressure,
                 timing);
         BlockInfo lastFinal = keeper.window().lastFinal();
@@ -135,7 +137,7 @@ public final class BlockStore implements AutoCloseable {
         // The background work on both.
         jobs = new HistoryJobs(
                 history, archive, standing, uploader, cache, folder.staging(), budget, settings.policy(), counters);
-        archiver = new Archiver(history, jobs, settler, settings.policy(), budget, timing);
+        archiver = new Archiver(history, jobs, standing, settler, settings.policy(), budget, timing);
         upkeep = new Upkeep(
                 jobs,
                 standing,
@@ -188,9 +190,10 @@ public final class BlockStore implements AutoCloseable {
 
     /** Answers a peer's search from this disk alone. */
     public Findings search(Search search) {
-        return search.kind().equals(BlockBytesIndex.INSTANCE)
-                ? HostedBlocks.answer(search, heights, files)
-                : history.searchHere(search);
+        if (search.kind().equals(BlockBytesIndex.INSTANCE)) {
+            return HostedBlocks.answer(search, heights, files);
+        }
+        return search.branch() == standing.branch() ? history.searchHere(search) : Findings.none(search);
     }
 
     /** Names the parent of the ledger's first block. Until a block has settled, nothing is held without it. */
@@ -488,9 +491,21 @@ public final class BlockStore implements AutoCloseable {
         return keeper.bytesAbove(sealed.catalog()) + retired.bytes();
     }
 
+    /** A rewind has read these back from the archive, and they may be more than any disk holds. */
+    private Set<BlockInfo> givenUp() {
+        return keeper.window().settled().stream()
+                .filter(entry -> entry.abandoned() && standing.chain().wasGivenUp(entry.sequence()))
+                .map(Settled::block)
+                .collect(Collectors.toSet());
+    }
+
     private List<BlockInfo> damaged() {
         List<BlockInfo> damaged = new ArrayList<>();
+        Set<BlockInfo> givenUp = givenUp();
         for (BlockInfo block : files.damaged()) {
+            if (givenUp.contains(block)) {
+                continue;
+            }
             if (block.equals(stored(block.hash())) || settler.mayBeLogged(block)) {
                 damaged.add(block);
             } else {

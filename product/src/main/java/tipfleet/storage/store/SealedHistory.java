@@ -141,11 +141,11 @@ final class SealedHistory {
         return null;
     }
 
-    /** Balance runs keep only each account's newest state. If that is too new, the runs of all states have the answer. */
+    /** Balance runs keep only each account's newest state. If that is too new, or a rewind has taken it, the runs of all states have the answer. */
     Account account(Address address, long height) {
         RunKey key = RunKey.of(shards(), address);
         RunEntry state = first(Indexes.BALANCES, key, height, catalog().firstHeight());
-        if (state != null && state.height() > height) {
+        if (state != null && (state.height() > height || state.value().length() == 0)) {
             state = first(Indexes.STATES, key, height, catalog().firstHeight());
         }
         return decode(address, state);

@@ -55,10 +55,13 @@ final class Settler {
         log = new SettledLog(folder.log());
         Catalog catalog = sealed.get().catalog();
         List<Settled> read = SettledLog.read(folder.log());
-        release(read.stream()
-                .filter(entry -> entry.sequence() < catalog.settledCount())
-                .toList());
-        keeper = new WindowKeeper(files, budget, catalog, log.resume(read, catalog.settledCount()));
+        List<Settled> unsealed = log.resume(read, catalog.settledCount());
+        release(
+                read.stream()
+                        .filter(entry -> entry.sequence() < catalog.settledCount())
+                        .toList(),
+                unsealed.stream().map(Settled::block).toList());
+        keeper = new WindowKeeper(files, budget, catalog, unsealed);
         if (catalog.top() == null) {
             Folders.delete(folder.heights());
             retireStrays(folder);
@@ -136,7 +139,7 @@ final class Settler {
             keeper.adopt(catalog);
         }
         unreleased.addAll(passed);
-        release(unreleased);
+        release(unreleased, keeper.window().blocks());
         unreleased.clear();
         log.trim(keeper.window().settled());
     }
@@ -146,8 +149,12 @@ final class Settler {
         keeper.offload(block);
     }
 
-    private void release(List<Settled> entries) throws IOException {
+    private void release(List<Settled> entries, List<BlockInfo> window) throws IOException {
         for (Settled entry : entries) {
+            if (entry.abandoned() && (window.contains(entry.block()) || isCached(entry.block()))) {
+                // A rewind has put it on the chain again, and its later entry has the file.
+                continue;
+            }
             // A refill may be putting the same block back in the cache.
             synchronized (sealed) {
                 if (entry.abandoned() || !sealed.get().caches(entry.block().height())) {
@@ -158,6 +165,10 @@ final class Settler {
         }
         files.syncDeletions();
         files.syncMarkers();
+    }
+
+    private boolean isCached(BlockInfo block) {
+        return sealed.get().caches(block.height()) && block.equals(heights.at(block.height()));
     }
 
     private void retire(Hash block) throws IOException {

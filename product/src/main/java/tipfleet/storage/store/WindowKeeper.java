@@ -119,7 +119,8 @@ final class WindowKeeper implements AutoCloseable {
         if (settled != null && !settled.block().equals(block)) {
             throw new IllegalArgumentException("block " + block + " is settled with other content");
         }
-        if (settled != null) {
+        // After a rewind, an abandoned block may be on the chain again.
+        if (settled != null && !settled.abandoned()) {
             files.install(block, verified);
             return;
         }
@@ -140,9 +141,11 @@ final class WindowKeeper implements AutoCloseable {
         IndexedBlock block = window.unsettled().get(hash);
         if (block != null && allowed.test(block.info())) {
             change(now -> now.withoutUnsettled(hash));
-            files.delete(hash);
-            files.syncDeletions();
-            files.unmark(block.info());
+            if (window.entry(hash) == null) {
+                files.delete(hash);
+                files.syncDeletions();
+                files.unmark(block.info());
+            }
         }
     }
 

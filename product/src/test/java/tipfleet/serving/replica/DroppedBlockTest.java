@@ -337,6 +337,7 @@ class DroppedBlockTest {
     }
 
     private Importer importer(AtomicReference<Importer.Progress> progress) throws IOException {
-        return Importers.open(open, data, store, network, archive, progress::set, restarts::add);
+        return Importers.open(
+                open, data, store, network, archive, progress::set, rewind -> restarts.add(rewind.count()));
     }
 }

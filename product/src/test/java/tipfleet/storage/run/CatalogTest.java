@@ -18,9 +18,9 @@ class CatalogTest {
     @Test
     void anUnknownIndexKeepsItsWidestRunsAndTheirParameters() {
         StoredCatalog.Sized narrow =
-                new StoredCatalog.Sized(new StoredCatalog.Run("LATER", 10, 14, 1, 0), 0, 5, List.of());
+                new StoredCatalog.Sized(new StoredCatalog.Run("LATER", 10, 14, 1, 0, null), 0, 5, List.of());
         StoredCatalog.Sized base =
-                new StoredCatalog.Sized(new StoredCatalog.Run("LATER", 10, 19, 2, 3), 1, 9, List.of(7L, -8L, 9L));
+                new StoredCatalog.Sized(new StoredCatalog.Run("LATER", 10, 19, 2, 3, null), 1, 9, List.of(7L, -8L, 9L));
 
         Catalog joined = read(10, 29, narrow).join(read(10, 19, base));
 
@@ -37,7 +37,7 @@ class CatalogTest {
     private static Catalog read(long first, long top, StoredCatalog.Sized... runs) {
         Settled last = new Settled(top, new BlockInfo(new BlockHeader(top, HASH, HASH, 0, 0), 1, HASH), false);
         StoredCatalog stored =
-                new StoredCatalog(1, new BlockHeader(first, HASH, HASH, 0, 0), last, null, List.of(runs));
+                new StoredCatalog(1, new BlockHeader(first, HASH, HASH, 0, 0), last, null, List.of(runs), null);
         return CODEC.decode(CODEC.encode(stored)).resolve(Indexes.STANDARD);
     }
 }

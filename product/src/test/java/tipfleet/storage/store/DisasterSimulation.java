@@ -303,7 +303,7 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
         FolderProof proof = new FolderProof(own, store.inventory().sealedCount(), store.comparableEntries());
         if (proof.judge(fleet.granted()) instanceof FolderProof.Differs(long soundCount)) {
             fleet.stop(id);
-            StoreRewind.rewind(fleet.data(id), fleet.archive, soundCount);
+            StoreRewind.keeping(soundCount).apply(fleet.data(id), fleet.archive);
             fleet.start(id);
         }
         Set<BlockInfo> wanted = new HashSet<>();

@@ -61,7 +61,7 @@ class ExplorerListsTest {
         start(8).raiseLevel();
         grow(2);
         assertAllLists();
-        grow(56);
+        grow(80);
         for (Index kind : List.of(Indexes.EVENTS, Indexes.ASSETS, Indexes.COUNTS)) {
             assertThat(catalog().runs(kind).getFirst().run().last())
                     .as(kind + " is merged")

@@ -16,7 +16,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.StoredObject;
-import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
@@ -64,6 +63,7 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
     private final LevelPlan levels;
     private final boolean folding;
     private List<String> hosts = List.of();
+    private boolean rewinding;
     private StoreFleet fleet;
     private Random random;
     private List<String> checkedKeys = List.of();
@@ -85,6 +85,12 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
     /** The faults strike them like any replica. */
     HistorySimulation withHosts() {
         hosts = List.of("host-0", "host-1");
+        return this;
+    }
+
+    /** The ledger forks at any depth, also while a replica is paused, and has every index. */
+    HistorySimulation withRewinds() {
+        rewinding = true;
         return this;
     }
 
@@ -130,11 +136,12 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
         String victim = anyReplica();
         strike(victim, newId);
         strike(anyReplica(), newId + "-b");
-        fleet.grow(folding ? 7 : 4);
+        maybeRewind();
+        fleet.grow(folding || rewinding ? 7 : 4);
         everyone.forEach(id -> fleet.line(id).interruptAfter(-1, () -> {}));
         String asked = anyReplica();
         if (fleet.holdsTip(asked)) {
-            int _ = fleet.refusals(asked);
+            int _ = fleet.refusals(asked) + (rewinding ? fleet.refusedTotals(asked) : 0);
         }
         fleet.bucket.setAway(false);
         everyone.forEach(id -> fleet.line(id).heal());
@@ -146,6 +153,17 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
         }
         fleet.stuck.clear();
         fleet.silent.clear();
+    }
+
+    private void maybeRewind() throws IOException {
+        int finalBlocks =
+                (int) fleet.log.stream().filter(entry -> !entry.abandoned()).count();
+        if (rewinding && finalBlocks > 0 && !fleet.bucket.isAway() && random.nextInt(3) == 0) {
+            int place = finalBlocks - 1 - random.nextInt(Math.min(finalBlocks, 1 << random.nextInt(7)));
+            story.add("REWIND to " + fleet.chain.get(place).height());
+            fleet.rewindTo(place);
+            fleet.grow(1);
+        }
     }
 
     private void strike(String victim, String newId) throws IOException {
@@ -198,6 +216,7 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
 
     private void goOnWithoutIt() {
         try {
+            maybeRewind();
             fleet.grow(random.nextInt(4));
             for (int round = 0; round < LONG_ROUNDS; round++) {
                 fleet.round();
@@ -212,11 +231,11 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
         fleet.stores.keySet().forEach(id -> fleet.disk(id).losePowerAfter(Long.MAX_VALUE));
         fleet.rest();
         fleet.rest();
-        Catalog catalog = new ArchivedCatalogs(fleet.archive).read();
+        Catalog catalog = fleet.catalog();
         assertThat(catalog.topHeight())
                 .isGreaterThanOrEqualTo(fleet.chain.getLast().height() - 4);
         assertThat(replacedRunsInArchive(catalog)).isEmpty();
-        if (levels != LevelPlan.BASE) {
+        if (levels != LevelPlan.BASE && !rewinding) {
             assertThat(catalog.runs())
                     .filteredOn(each -> each.level() == MergePlanner.PERIOD_LEVEL + 1)
                     .allMatch(each -> catalog.isFolded(each.run()));
@@ -232,6 +251,9 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
         fleet.rest();
         fleet.silent.addAll(fleet.stores.keySet());
         assertThat(fleet.refusals(asked)).isZero();
+        assertThat(rewinding ? fleet.refusedTotals(asked) : 0)
+                .as("refused counts")
+                .isZero();
     }
 
     private Stream<SortedRun> replacedRunsInArchive(Catalog catalog) {
@@ -250,7 +272,7 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
         checkedKeys = keys;
         Catalog catalog;
         try {
-            catalog = new ArchivedCatalogs(fleet.bucket).read();
+            catalog = fleet.catalog();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -50,6 +50,12 @@ class HistorySimulationTest {
         new HistorySimulation(seed % 4 < 2 ? LevelPlan.ONE : LevelPlan.RISING, true).accept(folder, seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("foldingSeeds")
+    void rewindsSurviveEveryFault(long seed) {
+        new HistorySimulation(LevelPlan.ONE, seed % 4 < 2).withRewinds().accept(folder, seed);
+    }
+
     @Test
     void historyHostsSurviveEveryFault() {
         new HistorySimulation(LevelPlan.ONE, true).withHosts().accept(folder, Long.getLong("history.seed", 1) | 1);

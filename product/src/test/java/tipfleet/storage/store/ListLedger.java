@@ -2,16 +2,25 @@ package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.ethereum.TransferRules;
+import tipfleet.storage.index.AssetIndex;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.ScanRange;
 
 /** The model: one chain as a plain list, oldest first, which answers every question by scanning it. */
 record ListLedger(List<Block> chain) {
@@ -72,6 +81,31 @@ record ListLedger(List<Block> chain) {
             checks.add(() -> assertThat(snapshot.account(address)).isEqualTo(account(address, tip().height())));
             checks.add(() -> assertThat(snapshot.account(address, height)).isEqualTo(account(address, height)));
             checks.add(() -> checkHistory(snapshot, address, all, random));
+        }
+        return checks;
+    }
+
+    /** Those of the indexes whose merges reduce many entries to few. */
+    List<Runnable> checksOfTotals(Snapshot snapshot, List<Address> addresses) {
+        List<Transaction> all =
+                newestFirst().stream().map(StoredTransaction::transaction).toList();
+        Set<AssetIndex.Holding> holdings = new HashSet<>();
+        all.forEach(each -> AssetIndex.forEach(TransferRules.of(each.withoutEthereum()), holdings::add));
+        List<Runnable> checks = new ArrayList<>();
+        for (Address address : addresses) {
+            checks.add(() -> assertThat(snapshot.historyLength(address))
+                    .isEqualTo(all.stream()
+                            .filter(each -> each.parties().contains(address))
+                            .count()));
+            checks.add(() -> assertThat(snapshot.scan(
+                            Indexes.ASSETS,
+                            Bytes.wrap(address.toBytes()),
+                            ScanRange.up(0, tip().height(), Integer.MAX_VALUE)))
+                    .map(entry -> new AssetIndex.Holding(
+                            address, Address.read(ByteBuffer.wrap(entry.value().array()))))
+                    .hasSameElementsAs(holdings.stream()
+                            .filter(each -> each.account().equals(address))
+                            .toList()));
         }
         return checks;
     }

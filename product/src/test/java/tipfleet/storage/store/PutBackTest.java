@@ -280,7 +280,7 @@ class PutBackTest {
         fleet.stop("replica-1");
         putBack();
 
-        StoreRewind.rewind(fleet.data(ID), fleet.archive, 0);
+        StoreRewind.keeping(0).apply(fleet.data(ID), fleet.archive);
 
         try (BlockStore store = Stores.open(fleet.data(ID), Stores.TINY, fleet.archive, () -> {})) {
             assertThat(store.settledCount()).isZero();

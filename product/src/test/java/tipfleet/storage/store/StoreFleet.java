@@ -21,14 +21,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.RewindPoint;
+import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.replica.FolderProof;
 import tipfleet.protocol.roster.Site;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Placement;
@@ -37,14 +42,17 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveLine;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.disk.DiskFullException;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
@@ -69,6 +77,9 @@ final class StoreFleet implements AutoCloseable {
     final Set<String> stuck = new HashSet<>();
 
     final Set<String> silent = ConcurrentHashMap.newKeySet();
+
+    /** These answer their peers, but hear nothing more from the coordinator. */
+    final Set<String> deaf = new HashSet<>();
 
     final AtomicLong peerCalls = new AtomicLong();
     final Set<String> skippedTasks = new HashSet<>();
@@ -100,6 +111,12 @@ final class StoreFleet implements AutoCloseable {
 
     /** The chain with which the present generation began. While it is null, each store stands alone. */
     private Chain founded;
+
+    /** By the generation that each began. */
+    private final Map<Integer, Rewound> rewinds = new HashMap<>();
+
+    /** The last chain that each store's folder has agreed with. */
+    final Map<String, Chain> followed = new HashMap<>();
 
     private int level = FeatureLevel.BASE;
     private boolean isHashed;
@@ -226,6 +243,76 @@ final class StoreFleet implements AutoCloseable {
         isHashed = earlier.logHash() != null;
     }
 
+    /** Gives up all blocks above the final one at that place in the chain. Each store hears of it in its next turn. */
+    void rewindTo(int place) throws IOException {
+        List<Block> givenUp = chain.subList(place + 1, chain.size());
+        Settled base = log.stream()
+                .filter(entry -> entry.block().hash().equals(chain.get(place).hash()))
+                .findFirst()
+                .orElseThrow();
+        List<Settled> later = log.subList((int) base.sequence() + 1, log.size());
+        List<BlockInfo> served = Stream.concat(
+                        later.stream().map(Settled::block),
+                        givenUp.stream().map(block -> EncodedBlock.of(block).info()))
+                .distinct()
+                .filter(each ->
+                        reposted.stream().noneMatch(block -> block.hash().equals(each.hash())))
+                .toList();
+        for (BlockInfo each : served) {
+            new ArchivedBlocks(bucket).put(EncodedBlock.of(block(each.hash())), Archives.TIMEOUT);
+        }
+        abandoned.addAll(givenUp);
+        givenUp.clear();
+        later.clear();
+        finalCount = chain.size();
+
+        found(Terms.generation(founded.version()) + 1);
+        rewinds.put(
+                founded.lineage().getLast().generation(),
+                new Rewound(
+                        base,
+                        LogHash.EMPTY.plus(log),
+                        log.size() + served.size(),
+                        served.getFirst().hash(),
+                        null));
+        served.forEach(block -> log.add(new Settled(log.size(), block, true)));
+    }
+
+    private GenerationStart withRewind(GenerationStart start) {
+        return new GenerationStart(
+                start.parent(),
+                start.generation(),
+                start.settledCount(),
+                start.restore(),
+                start.epoch(),
+                rewinds.get(start.generation()));
+    }
+
+    /** As a replica does, it starts again on what a rewind leaves of its folder, however often the power fails. */
+    private void followRewinds(String id) throws IOException {
+        Chain own = followed.getOrDefault(id, Chain.EMPTY);
+        RewindPoint rewind = rewinds.isEmpty() ? null : FolderProof.rewindOf(own, own.settledCount(), granted());
+        while (rewind != null) {
+            stop(id);
+            try {
+                StoreRewind.following(rewind).apply(data(id), archive);
+                start(id);
+            } catch (IOException e) {
+                if (!isDead(id)) {
+                    throw e;
+                }
+                revive(id);
+            }
+            rewind = FolderProof.rewindOf(own, stores.get(id).settledCount(), granted());
+        }
+    }
+
+    private void revive(String id) throws IOException {
+        disk(id).crash(random);
+        dying.remove(id);
+        start(id);
+    }
+
     void restoreAs(int generation) {
         founded = granted().restoredBy(generation).inGeneration(generation);
     }
@@ -242,7 +329,7 @@ final class StoreFleet implements AutoCloseable {
                 log.size(),
                 log.subList(Math.max(0, log.size() - remembered), log.size()),
                 List.of(),
-                founded.lineage(),
+                founded.lineage().stream().map(this::withRewind).toList(),
                 founded.restores(),
                 level,
                 null,
@@ -250,6 +337,11 @@ final class StoreFleet implements AutoCloseable {
                 past,
                 null,
                 null);
+    }
+
+    /** What the archive has sealed. Without a rewind, that is of whatever history. */
+    Catalog catalog() throws IOException {
+        return new ArchivedCatalogs(bucket, rewinds.isEmpty() ? Chain.EMPTY : granted()).read();
     }
 
     Ledger ledger() {
@@ -297,7 +389,7 @@ final class StoreFleet implements AutoCloseable {
             } else {
                 chain.add(reposted.remove());
             }
-            if (chain.size() > FORK_WINDOW) {
+            if (chain.size() - finalCount > FORK_WINDOW) {
                 Block next = chain.get(finalCount++);
                 log.add(new Settled(log.size(), EncodedBlock.of(next).info(), false));
                 if (random.nextInt(6) == 0) {
@@ -326,7 +418,7 @@ final class StoreFleet implements AutoCloseable {
         for (int turn = 0; turn < 3; turn++) {
             nanos.addAndGet(Duration.ofSeconds(5).toNanos() / 3);
             for (String id : List.copyOf(stores.keySet())) {
-                if (midStep.add(id)) {
+                if (!deaf.contains(id) && midStep.add(id)) {
                     takeTurn(id);
                     midStep.remove(id);
                     invariants.run();
@@ -336,10 +428,13 @@ final class StoreFleet implements AutoCloseable {
     }
 
     private void takeTurn(String id) throws IOException {
-        BlockStore store = stores.get(id);
+        int heardOf = rewinds.size();
         if (founded != null) {
-            store.upkeep().follow(granted(), () -> leased, this::testify);
+            followRewinds(id);
+            followed.put(id, granted());
+            stores.get(id).upkeep().follow(followed.get(id), () -> leased && rewinds.size() == heardOf, this::testify);
         }
+        BlockStore store = stores.get(id);
         try {
             importInto(store);
         } catch (IOException e) {
@@ -350,7 +445,7 @@ final class StoreFleet implements AutoCloseable {
         if (!stuck.contains(id)) {
             Stores.work(store, skippedTasks);
         }
-        if (level == FeatureLevel.ONE && store.logHash() != null) {
+        if (level == FeatureLevel.ONE && store.logHash() != null && rewinds.size() == heardOf) {
             assertThat(store.logHash()).as("the log hash of " + id).isEqualTo(LogHash.EMPTY.plus(log.subList(0, (int)
                     store.settledCount())));
             isHashed |= store.settledCount() == log.size();
@@ -358,10 +453,7 @@ final class StoreFleet implements AutoCloseable {
         assertThat(store.usage().usedBytes()).isLessThanOrEqualTo(budget(id));
         if (isDead(id)) {
             stop(id);
-            disk(id).crash(random);
-            dying.remove(id);
-
-            start(id);
+            revive(id);
         }
     }
 
@@ -378,6 +470,19 @@ final class StoreFleet implements AutoCloseable {
     /** Asks a store everything. A wrong answer fails the test; a refusal is counted. */
     int refusals(String id) {
         return Stores.count(checks(id, true), HistoryUnavailableException.class);
+    }
+
+    /** Counts may be refused until their run has been cut again, but are never wrong. */
+    int refusedTotals(String id) {
+        try (Snapshot snapshot = stores.get(id).pin(chain.getLast().hash())) {
+            return Stores.count(
+                    new ListLedger(chain)
+                            .checksOfTotals(snapshot, names.addresses).stream()
+                                    .map(Stores::waiting)
+                                    .toList(),
+                    HistoryUnavailableException.class,
+                    NotIndexedException.class);
+        }
     }
 
     /** How many of all questions the store cannot answer from its own disk. */
@@ -408,6 +513,7 @@ final class StoreFleet implements AutoCloseable {
     /** What the importer does. A full store takes no more, and one that is far behind waits to skip ahead. */
     private void importInto(BlockStore store) throws IOException {
         long sealed = stores.values().stream()
+                .filter(_ -> rewinds.isEmpty())
                 .mapToLong(other -> other.inventory().sealedCount())
                 .max()
                 .orElse(0);
@@ -419,14 +525,17 @@ final class StoreFleet implements AutoCloseable {
             }
             while (!farBehind && store.settledCount() < log.size()) {
                 Settled entry = log.get((int) store.settledCount());
-                add(store, block(entry.block().hash()));
+                if (rewinds.isEmpty() || !granted().wasGivenUp(entry.sequence())) {
+                    add(store, block(entry.block().hash()));
+                }
                 store.settle(entry);
             }
             for (Block block : farBehind ? List.<Block>of() : chain.subList(finalCount, chain.size())) {
                 add(store, block);
             }
             for (BlockInfo stale : store.inventory().unsettled()) {
-                if (stale.height() <= store.usage().sealedHeight()) {
+                if (stale.height() <= store.usage().sealedHeight()
+                        || (!rewinds.isEmpty() && !chain.contains(block(stale.hash())))) {
                     store.discard(stale.hash());
                 }
             }
@@ -435,7 +544,10 @@ final class StoreFleet implements AutoCloseable {
         }
     }
 
-    private long sealedInArchive() {
+    private long sealedInArchive() throws IOException {
+        if (!rewinds.isEmpty()) {
+            return bucket.isAway() ? 0 : catalog().settledCount();
+        }
         return bucket.keys().stream()
                 .filter(key -> key.startsWith("catalogs/") && !foreignKeys.contains(key))
                 .mapToLong(key -> ~HexFormat.fromHexDigitsToLong(key.replace("/", ""), 9, 25))

@@ -1,0 +1,211 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.backup.HistoryCopy;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.Gap;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.SizedRun;
+
+/** Stores that go back below their sealed height. {@link HistorySimulation} does the same under faults. */
+class StoreRewindTest {
+    private static final String ID = "replica-0";
+
+    @TempDir
+    private Path folder;
+
+    private StoreFleet fleet;
+
+    @AfterEach
+    void close() {
+        fleet.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 21", "false, 11", "false, 22"})
+    void runsThatSpanTheForkStayUntilAMergeReplacesThem(boolean folding, int place) throws IOException {
+        start(1, folding ? Stores.FOLDING : Stores.TINY.policy(), 36);
+        List<String> before = runKeys();
+
+        fleet.skippedTasks.addAll(List.of("backfill", "refill", "collect"));
+        fleet.rewindTo(place);
+        fleet.grow(1);
+        assertThat(runKeys()).isEqualTo(before);
+        assertThat(truncatedRuns()).anyMatch(each -> each.run().kind().isBase());
+        assertThat(fleet.uncovered(ID)).as("what its disk cannot answer").isZero();
+        assertThat(fleet.stores.get(ID).inventory().damaged()).isEmpty();
+
+        fleet.skippedTasks.clear();
+        fleet.grow(50);
+        fleet.wipe(ID);
+        fleet.rest();
+        assertThat(truncatedRuns()).noneMatch(each -> each.run().kind().isBase());
+        assertRight();
+        assertArchived(fleet.bucket);
+    }
+
+    @Test
+    void anAbandonedBlockAfterTheForkLeavesItsSegmentsRecords() throws IOException {
+        start(1, new RunPolicy(12, 0, 2, 48 << 10, 7, 3), 16);
+        fleet.skippedTasks.add("pages");
+        assertThat(fleet.log.subList(1, 12)).anyMatch(Settled::abandoned);
+
+        fleet.rewindTo(0);
+        fleet.grow(16);
+        fleet.rest();
+
+        assertArchived(fleet.bucket);
+    }
+
+    @Test
+    void aPeerThatHasNotHeardOfTheRewindIsNotBelieved() throws IOException {
+        start(2, Stores.TINY.policy(), 30);
+        fleet.deaf.add("replica-1");
+        fleet.rewindTo(4);
+        fleet.grow(20);
+        fleet.rest();
+
+        Stores.evictCache(fleet.stores.get(ID));
+        fleet.peerCalls.set(0);
+
+        assertRight();
+        assertThat(fleet.peerCalls).hasPositiveValue();
+    }
+
+    @Test
+    void aFolderFromBeforeTwoRewindsKeepsWhatIsBelowBoth() throws IOException {
+        start(2, Stores.FOLDING, 30);
+        fleet.stop(ID);
+        fleet.rewindTo(12);
+        fleet.grow(12);
+        fleet.rewindTo(18);
+        fleet.grow(12);
+        fleet.rest();
+
+        fleet.start(ID);
+        fleet.stuck.add(ID);
+        fleet.round();
+        assertThat(fleet.stores.get(ID).usage().sealedHeight())
+                .isEqualTo(fleet.chain.get(12).height());
+
+        fleet.stuck.clear();
+        fleet.rest();
+        assertRight();
+    }
+
+    @Test
+    void aBlockThatWasGivenUpMayBecomeFinalBeforeItIsSealed() throws IOException {
+        start(1, new RunPolicy(12, 0, 2, 48 << 10, 7, 3), 10);
+        List<Block> original = List.copyOf(fleet.chain);
+        fleet.stuck.add(ID);
+        fleet.repost(original.get(3));
+        fleet.rewindTo(2);
+        fleet.grow(4);
+        original.subList(4, 10).forEach(fleet::repost);
+        fleet.rewindTo(3);
+        fleet.grow(6);
+
+        fleet.stuck.clear();
+        fleet.invariants = () -> assertThat(fleet.uncovered(ID)).isZero();
+        fleet.grow(10);
+    }
+
+    @Test
+    void thePowerMayFailAtAnyWriteOfTheRewind() throws IOException {
+        start(1, Stores.TINY.policy(), 62);
+        fleet.skippedTasks.add("backfill");
+        for (int writes = 0; writes < 40; writes++) {
+            fleet.rewindTo(45 - writes);
+            fleet.disk(ID).losePowerAfter(writes);
+            fleet.grow(1);
+            fleet.disk(ID).losePowerAfter(Long.MAX_VALUE);
+            fleet.round();
+            assertThat(fleet.refusals(ID)).isZero();
+        }
+    }
+
+    @Test
+    void aForkThatNeedsNoOperatorLeavesFewCountsToCutAgain() throws IOException {
+        start(1, Stores.FOLDING, 35);
+        fleet.skippedTasks.add("backfill");
+        fleet.rest();
+
+        fleet.rewindTo(26);
+        fleet.stuck.add(ID);
+        fleet.grow(1);
+
+        assertThat(fleet.stores.get(ID).upkeep().unindexedBlocks()).isEqualTo(1);
+        assertThat(Gap.heights(Indexes.ASSETS, fleet.catalog())).isZero();
+    }
+
+    @Test
+    void aBackupCopiesTruncatedRuns() throws IOException {
+        start(1, Stores.FOLDING, 30);
+        fleet.rewindTo(12);
+        fleet.grow(4);
+        fleet.rest();
+        assertThat(truncatedRuns()).isNotEmpty();
+
+        FakeObjectStore copy = new FakeObjectStore();
+        Path scratch = Files.createDirectories(folder.resolve("scratch"));
+        HistoryCopy history = new HistoryCopy(fleet.bucket, copy, fleet.granted(), List.of(fleet.catalog()), scratch);
+        assertThat(history.copy(0, Duration.ZERO)).isZero();
+        history.commit();
+        history.prune();
+
+        assertArchived(copy);
+    }
+
+    private void start(int replicas, RunPolicy policy, int blocks) throws IOException {
+        fleet = new StoreFleet(folder, 1, replicas, 1 << 30, policy);
+        fleet.found(1);
+        fleet.raiseLevel();
+        fleet.grow(blocks);
+    }
+
+    private void assertRight() {
+        assertThat(fleet.refusals(ID) + fleet.refusedTotals(ID)).isZero();
+    }
+
+    /** The runs have the whole log, and every block that was given up can be exported. */
+    private void assertArchived(ObjectStore archive) throws IOException {
+        fleet.remembered = (int) (fleet.log.size() - fleet.catalog().settledCount());
+        List<Settled> log = new ArrayList<>();
+        new ArchivedLog(archive, fleet.granted()).forEach(0, Long.MAX_VALUE, log::add);
+        assertThat(log).isEqualTo(fleet.log);
+        BlockExport export = BlockExport.from(null, archive, fleet.granted());
+        for (Block block : fleet.abandoned) {
+            assertThat(export.block(block.hash())).isEqualTo(block);
+        }
+    }
+
+    private List<SizedRun> truncatedRuns() throws IOException {
+        return fleet.catalog().runs().stream()
+                .filter(each -> each.run().truncation() != null)
+                .toList();
+    }
+
+    private List<String> runKeys() {
+        return fleet.bucket.keys().stream()
+                .filter(key -> key.startsWith(ArchiveKeys.RUNS))
+                .toList();
+    }
+}
