@@ -17,11 +17,14 @@ And only the newest replica's chain was tried, so a stray's hid the fleet's own.
 
 With `records/` emptied, the first of those left no state at all, and the restore began an empty ledger and deleted the catalogs. The same fix ends that, and a restore that would keep nothing is now refused: `soItDoesWithNoRecordAtAll` and `aRestoreThatWouldKeepNeitherHistoryIsRefused`.
 
-**What is left.** If the fleet has served nothing since the copy, the clone's state descends from the fleet's last tip, and is adopted with any blocks that were posted to the clone. That cannot be told from a fleet whose archive and disks have gone back, where the replica must be believed.
+**A fleet that had served nothing since the copy** still adopted the clone's state, with any blocks that were posted to the clone. It cannot be told from a fleet whose archive and disks have gone back, so we first called it a limit.
+But the founder need not choose. It now stops if the seed has a restore that a log lacks, and that neither the record nor most logs know. In the model, my first draft let a later `restore` keep the clone, in three steps, because it compared only the logs that nothing disputed.
+
+**What is left.** A clone that was made by copying the coordinators' folders has no restore of its own. Such a quiet fleet still adopts its state.
 
 A model that tested the core also saw `restore` keep a restored clone's log against two intact logs of the fleet, with `records/` emptied. That happens if the fleet has founded since the rehearsal: its logs lack the clone's restore, and no record outranks the clone's log.
 Two hosts of a lost site beside one of the restored fleet look the same, so no choice is safe. A restore is now refused if it would give up a log's tip and neither the record nor most logs speak against that log.
 `HistoriesModel` now judges what a restore keeps, and loses the tip in four steps without this. It also caught my first draft, in which a log that had merely *forgotten* the record's generation could be given up.
 `butItIsRefusedIfTheFleetHasAlsoFoundedSinceTheRehearsal` shows the refusal, and the test after it the remedy.
 
-**Tests.** `RestoresTest.theFolderOfAClonesNodeTakesNoCommitFromTheFleet` and `norDoesThatOfItsReplica`. `HistoriesModel` has the fault `CLONES`, and loses a tip in two steps without the epochs. `norIsItAdoptedByAFleetThatHasBeenQuiet` is expected to fail.
+**Tests.** `RestoresTest.theFolderOfAClonesNodeTakesNoCommitFromTheFleet` and `norDoesThatOfItsReplica`. `HistoriesModel` has the fault `CLONES`, and loses a tip in two steps without the epochs. `aFleetThatHasServedNothingSinceDoesNotAdoptTheClonesTips` and the fault `STRAY_IN_AN_IDLE_FLEET` cover the quiet fleet.

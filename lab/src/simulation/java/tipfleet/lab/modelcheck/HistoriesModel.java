@@ -30,6 +30,8 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         CLONES,
         /** One folder comes from such a clone, and nothing goes back. No founder may stop if every node and the archive answer. */
         ONE_STRAY,
+        /** One folder comes from a clone that was made by a restore, and the fleet has served nothing since. No founder may adopt it unasked. */
+        STRAY_IN_AN_IDLE_FLEET,
         /** The fleet has moved to other addresses by its settings alone. The old hosts boot, and may store no claim. */
         SWAPPED_HOSTS,
         /** The fleet is restored on new hosts. The old ones, of either release, found through the archive, which may go back. */
@@ -54,6 +56,8 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         NONE,
         /** A seed may lack the restore of a log that counts. */
         RESTORES_NOT_COMPARED,
+        /** A seed may have a restore that neither the record nor most logs know. */
+        UNKNOWN_RESTORE_TRUSTED,
         /** A seed may have passed over the generation in which any log has served. */
         LOGS_NOT_COMPARED,
         /** It may, unless most logs have served in it. */
@@ -215,7 +219,12 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         boolean isDisputed(Log seed, List<Log> rivals) {
             boolean lacksRestore = rivals.stream()
                     .anyMatch(log -> seed.lacksLastOf(log.restores()) && (seed.lineage() >> log.generation() & 1) == 0);
-            return (lacksRestore && flaw != Flaw.RESTORES_NOT_COMPARED) || hasPassedOver(seed, rivals);
+            boolean hasUnknownRestore = Log.BLANK.withRestores(fleetsRestores()).lacksLastOf(seed.restores())
+                    && counted().stream()
+                            .anyMatch(log -> log.lacksLastOf(seed.restores()) && log.generation() != seed.generation());
+            return (hasUnknownRestore && flaw != Flaw.UNKNOWN_RESTORE_TRUSTED)
+                    || (lacksRestore && flaw != Flaw.RESTORES_NOT_COMPARED)
+                    || hasPassedOver(seed, rivals);
         }
 
         boolean hasPassedOver(Log seed, List<Log> rivals) {
@@ -285,6 +294,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
     private Log lateRecord = Log.BLANK;
     private int usedNumbers = 1 << 1;
     private int lastTip = 1 << 1;
+    private int strays;
     private Optional<String> broken = Optional.empty();
 
     HistoriesModel(Faults faults, Flaw flaw, int highestNumber) {
@@ -335,7 +345,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 s.lastTip = heard(disks, s.archive).knowsOf(lastTip) ? lastTip : 0;
                 next.accept("the records are deleted", s);
             }
-            case ONE_STRAY -> takeFromClone(0, next);
+            case ONE_STRAY, STRAY_IN_AN_IDLE_FLEET -> takeFromClone(0, next);
             case SWAPPED_HOSTS -> bootSwappedHosts(next);
             case OLD_HOSTS -> {
                 putArchiveBack(next);
@@ -370,6 +380,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
             next.accept(
                     quorum + " found from generation " + seed.generation() + (away ? " without the archive" : ""),
                     breaking("the seed lacks the last tip"));
+        }
+        if (!stops && (seed.ancestors() & strays) != 0) {
+            next.accept(quorum + " found from generation " + seed.generation(), breaking("the seed is a clone's"));
         }
         Log kept = stops ? heard.newest(true) : seed;
         boolean restores =
@@ -470,13 +483,15 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
 
     private void takeFromClone(int seat, BiConsumer<String, HistoriesModel> next) {
         for (int number : freeNumbers(heard(List.of(), Archive.AWAY))) {
-            for (int restores : List.of(0, 1 << number)) {
+            for (int restores :
+                    faults == Faults.STRAY_IN_AN_IDLE_FLEET ? List.of(1 << number) : List.of(0, 1 << number)) {
                 HistoriesModel s = seeded(
                         List.of(seat),
                         FIRST.withRestores(restores)
                                 .in(number, faults.remembered())
                                 .serving());
                 s.lastTip = heard(s.disks, archive).knowsOf(lastTip) ? lastTip : 0;
+                s.strays |= faults == Faults.STRAY_IN_AN_IDLE_FLEET ? 1 << number : 0;
                 next.accept("disk " + seat + " comes from a clone in generation " + number, s);
             }
         }
@@ -533,6 +548,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 copy.archive().bits(),
                 usedNumbers,
                 lastTip,
+                strays,
                 oldHosts.bits(),
                 lateRecord.bits(),
                 broken.hashCode());

@@ -92,6 +92,7 @@ class ModelCheckTest {
             case UNSERVED_LOG_DISPUTES -> List.of(HistoriesModel.Faults.ONE_DISK);
             case CLAIMS_NOT_ASKED -> List.of(HistoriesModel.Faults.ONE_DISK_AND_MANY_FOUNDINGS);
             case EPOCHS_NOT_COMPARED, RESTORE_GUESSES -> List.of(HistoriesModel.Faults.CLONES);
+            case UNKNOWN_RESTORE_TRUSTED -> List.of(HistoriesModel.Faults.STRAY_IN_AN_IDLE_FLEET);
             case OUTVOTED_LOG_COUNTS -> List.of(HistoriesModel.Faults.ONE_STRAY);
             case FOUNDER_IGNORES_ADDRESSES, LEADER_IGNORES_ADDRESSES -> List.of(HistoriesModel.Faults.SWAPPED_HOSTS);
             case FORGOTTEN_IS_TRUSTED -> List.of(HistoriesModel.Faults.ROLLBACKS_AND_MANY_FOUNDINGS);

@@ -241,7 +241,9 @@ final class Candidates {
     }
 
     private Stream<Dispute> openDisputes(Offer state, List<Offer> rivals) {
-        return Dispute.over(state, record, rivals, majority).stream()
+        return Stream.concat(
+                        Dispute.over(state, record, rivals, majority).stream(),
+                        Dispute.overUnknownRestore(state, fleetsRestores(), countedLogs()))
                 .filter(dispute -> dispute.isOpen(number -> isClaimed.getOrDefault(number, false)));
     }
 

@@ -24,7 +24,7 @@ import tipfleet.coordinator.raft.Lineage.Point;
  * generation 1 and has served tips since 7 left it, as when 7 was a clone's.
  *
  * @param rankedBy the generations whose claims settle it, here 4 and 7. No claim is stored below a higher one, so in one archive the
- *     higher came later, and its founder has found every record of the lower that counts. None do if the seed lacks a restore
+ *     higher came later, and its founder has found every record of the lower that counts. None do if they differ in a restore
  */
 record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
     /** @param logs those that count */
@@ -43,6 +43,19 @@ record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
                                         passingOver(seed, log, log.lineage().lastServed())))
                 .flatMap(disputes -> disputes)
                 .toList();
+    }
+
+    /**
+     * A restore is recorded before anyone runs on it. So a seed with one that the fleet does not know is a clone's, or else the archive
+     * and these logs have gone back.
+     */
+    static Stream<Dispute> overUnknownRestore(Offer seed, List<Long> fleetsRestores, List<Offer> logs) {
+        return logs.stream()
+                .filter(log -> Candidates.isLeft(fleetsRestores, seed.restores())
+                        && Candidates.isLeft(log.restores(), seed.restores())
+                        && !log.isNothing()
+                        && log.position().generation() != seed.position().generation())
+                .map(log -> new Dispute(seed, log, List.of()));
     }
 
     boolean isOpen(IntPredicate isClaimed) {

@@ -519,6 +519,31 @@ class RestoresTest {
         assertProgressFrom(served);
     }
 
+    /** The clone then has every tip of the fleet's, and only its restore tells it from a later state. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFleetThatHasServedNothingSinceDoesNotAdoptTheClonesTips(boolean fromReplica) {
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(500);
+        Clone clone = rehearseARestore();
+        c.disk = fromReplica ? c.disk : clone.disk();
+        old.forEach(SimulatedMachine::start);
+
+        if (fromReplica) {
+            offerFor8Seconds(clone.chain(), old);
+            assertThat(old).noneMatch(SimulatedMachine::votes);
+        } else {
+            assertTheyStopAndSayWhy(old, "One is in the log of c2");
+        }
+        old.forEach(machine -> machine.member().restore());
+        offerFor8Seconds(clone.chain(), old);
+
+        cluster.awaitProgress(15_000);
+        assertThat(a.member().restores())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(clone.chain().restores());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRestoreThenKeepsTheFleetsUnrecordedCommitsToo(int foundingsSince) {
@@ -725,26 +750,6 @@ class RestoresTest {
             machine.start();
             machine.member().restore();
         }
-    }
-
-    /** The founder would hear the same if the clone were the fleet, and the archive and every disk had gone back. */
-    @Test
-    void norIsItAdoptedByAFleetThatHasBeenQuiet() {
-        cluster.leader().client().quiet = true;
-        cluster.run(200);
-        cluster.archive.land(new Checkpoint(
-                cluster.leader().member().status().end(),
-                cluster.leader().client().snapshot()));
-        long served = cluster.leader().client().state;
-        Clone clone = rehearseARestore();
-        old.forEach(SimulatedMachine::crash);
-        old.forEach(SimulatedMachine::start);
-
-        offerFor8Seconds(clone.chain(), old);
-
-        assertProgressFrom(served);
-        KnownIssue.shows(() ->
-                assertThat(old).allMatch(machine -> machine.client().restores.isEmpty()));
     }
 
     @Test
