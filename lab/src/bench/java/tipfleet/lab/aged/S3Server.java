@@ -2,9 +2,20 @@ package tipfleet.lab.aged;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.netty.handler.codec.DateFormatter;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -12,24 +23,24 @@ import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import tipfleet.runtime.net.ChannelFailures;
+import tipfleet.runtime.net.Transport;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ArchiveRefusedException;
-import tipfleet.storage.archive.StoredObject;
 
 /**
  * Serves a computed archive as the bucket {@link #BUCKET}, with as much of S3 as the product uses. It checks no signature, so whoever
@@ -41,30 +52,27 @@ final class S3Server implements AutoCloseable {
     private static final String ROOT = "/" + BUCKET + "/";
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Pattern RANGE = Pattern.compile("bytes=([0-9]+)-([0-9]+)");
-    private static final int BACKLOG = 4096;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final ComputedArchive archive;
     private volatile Duration delay = Duration.ZERO;
-    private final HttpServer server;
+    private final EventLoopGroup loops = Transport.eventLoops("s3", 2);
+    private final Channel listener;
+
+    /** Making a part takes up to a second of a core, for which a virtual thread would keep its carrier from the short reads. */
+    private final ExecutorService workers =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
     private final LongAdder cpuNanos = new LongAdder();
     private final LongAdder sentBytes = new LongAdder();
 
     S3Server(ComputedArchive archive, InetSocketAddress address) throws IOException {
         this.archive = archive;
-
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(Integer.MAX_VALUE));
-        server = HttpServer.create(address, BACKLOG);
-        // Making a part takes up to a second of a core, for which a virtual thread would keep its carrier from the
-        // short reads.
-        server.setExecutor(
-                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()));
-        server.createContext(ROOT, this::serve);
-        server.createContext(
-                "/requests",
-                call -> send(call, new Answer(200, archive.requests().toString())));
-        server.start();
+        listener = Transport.bind(
+                loops,
+                address,
+                channel -> channel.pipeline()
+                        .addLast(new HttpServerCodec(), new HttpObjectAggregator(Integer.MAX_VALUE), new Requests()));
     }
 
     /** No answer begins sooner than that after its request. */
@@ -88,21 +96,22 @@ final class S3Server implements AutoCloseable {
     }
 
     URI url() {
-        return URI.create("http://" + server.getAddress().getHostString() + ":"
-                + server.getAddress().getPort());
+        var address = (InetSocketAddress) listener.localAddress();
+        return URI.create("http://" + address.getHostString() + ":" + address.getPort());
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        Transport.stop(loops);
+        workers.shutdown();
     }
 
-    private record Answer(int status, ByteBuffer body) {
+    private record Answer(int status, ByteBuffer body, Map<String, Object> headers) {
         static final Answer DONE = new Answer(200, "");
         static final Answer ABSENT = error(404, "NoSuchKey", "");
 
         Answer(int status, String text) {
-            this(status, ByteBuffer.wrap(text.getBytes(UTF_8)));
+            this(status, ByteBuffer.wrap(text.getBytes(UTF_8)), Map.of());
         }
 
         static Answer error(int status, String code, String message) {
@@ -111,35 +120,64 @@ final class S3Server implements AutoCloseable {
                     "<Error><Code>%s</Code><Message>%s</Message></Error>"
                             .formatted(code, message.replaceAll("[<>&]", " ")));
         }
+
+        FullHttpResponse toResponse() {
+            var response = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+            response.headers().set("Content-Length", body.remaining());
+            headers.forEach(response.headers()::set);
+            return response;
+        }
     }
 
-    private void serve(HttpExchange call) throws IOException {
-        long dueNanos = System.nanoTime() + delay.toNanos();
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        Answer answer;
+    private final class Requests extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest call) {
+            long dueNanos = System.nanoTime() + delay.toNanos();
+            byte[] content = ByteBufUtil.getBytes(call.content());
+            workers.execute(() -> {
+                long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+                Answer answer = answerOrError(call, content);
+                sentBytes.add(answer.body().remaining());
+                cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+                context.executor()
+                        .schedule(
+                                () -> context.writeAndFlush(answer.toResponse()),
+                                dueNanos - System.nanoTime(),
+                                TimeUnit.NANOSECONDS);
+            });
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            ChannelFailures.logAndClose(context, cause);
+        }
+    }
+
+    private Answer answerOrError(HttpRequest call, byte[] content) {
         try {
-            answer = answer(call, call.getRequestURI().getPath().substring(ROOT.length()));
+            return answer(call, content);
         } catch (ArchiveRefusedException e) {
-            answer = Answer.error(403, "InvalidObjectState", e.getMessage());
+            return Answer.error(403, "InvalidObjectState", e.getMessage());
         } catch (IllegalArgumentException e) {
-            answer = Answer.error(400, "InvalidRequest", e.toString());
+            return Answer.error(400, "InvalidRequest", e.toString());
         } catch (IOException | RuntimeException e) {
-            answer = Answer.error(500, "InternalError", e.toString());
+            return Answer.error(500, "InternalError", e.toString());
         }
-        while (dueNanos - System.nanoTime() > 0) {
-            LockSupport.parkNanos(dueNanos - System.nanoTime());
-        }
-        send(call, answer);
-        sentBytes.add(answer.body().remaining());
-        cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     }
 
-    private Answer answer(HttpExchange call, String key) throws IOException {
-        return switch (call.getRequestMethod()) {
-            case "GET" ->
-                key.isEmpty() ? list(new QueryStringDecoder(call.getRequestURI()).parameters()) : get(call, key);
-            case "HEAD" -> stat(call, key);
-            case "PUT" -> put(call, key);
+    private Answer answer(HttpRequest call, byte[] content) throws IOException {
+        var target = new QueryStringDecoder(call.uri());
+        if (!target.path().startsWith(ROOT)) {
+            return target.path().equals("/requests")
+                    ? new Answer(200, archive.requests().toString())
+                    : Answer.error(404, "NoSuchBucket", "");
+        }
+        String key = target.path().substring(ROOT.length());
+        return switch (call.method().name()) {
+            case "GET" -> key.isEmpty() ? list(target.parameters()) : get(call, key);
+            case "HEAD" -> stat(key);
+            case "PUT" -> put(call, key, content);
             case "DELETE" -> {
                 archive.delete(key, TIMEOUT);
                 yield Answer.DONE;
@@ -148,11 +186,11 @@ final class S3Server implements AutoCloseable {
         };
     }
 
-    private Answer get(HttpExchange call, String key) throws IOException {
-        Matcher range = RANGE.matcher(String.valueOf(call.getRequestHeaders().getFirst("Range")));
+    private Answer get(HttpRequest call, String key) throws IOException {
+        Matcher range = RANGE.matcher(call.headers().get("Range", ""));
         if (!range.matches()) {
             return archive.get(key, TIMEOUT)
-                    .map(bytes -> new Answer(200, ByteBuffer.wrap(bytes)))
+                    .map(bytes -> new Answer(200, ByteBuffer.wrap(bytes), Map.of()))
                     .orElse(Answer.ABSENT);
         }
         long first = Long.parseLong(range.group(1));
@@ -161,22 +199,23 @@ final class S3Server implements AutoCloseable {
         if (bytes == null || bytes.length == 0) {
             return bytes == null ? Answer.ABSENT : Answer.error(416, "InvalidRange", "");
         }
-        call.getResponseHeaders().set("Content-Range", "bytes " + first + "-" + (first + bytes.length - 1) + "/*");
-        return new Answer(206, ByteBuffer.wrap(bytes));
+        return new Answer(
+                206,
+                ByteBuffer.wrap(bytes),
+                Map.of("Content-Range", "bytes " + first + "-" + (first + bytes.length - 1) + "/*"));
     }
 
-    private Answer stat(HttpExchange call, String key) throws IOException {
-        Optional<StoredObject> found = archive.stat(key, TIMEOUT);
-        found.ifPresent(object -> {
-            call.getResponseHeaders().set("Content-Length", Long.toString(object.sizeBytes()));
-            call.getResponseHeaders().set("Last-Modified", DateFormatter.format(Date.from(object.modified())));
-        });
-        return found.isPresent() ? Answer.DONE : new Answer(404, "");
+    private Answer stat(String key) throws IOException {
+        return archive.stat(key, TIMEOUT)
+                .map(object -> new Answer(
+                        200,
+                        ByteBuffer.allocate(0),
+                        Map.of("Content-Length", object.sizeBytes(), "Last-Modified", Date.from(object.modified()))))
+                .orElse(Answer.ABSENT);
     }
 
-    private Answer put(HttpExchange call, String key) throws IOException {
-        byte[] content = call.getRequestBody().readAllBytes();
-        if (call.getRequestHeaders().containsKey("If-None-Match")) {
+    private Answer put(HttpRequest call, String key, byte[] content) throws IOException {
+        if (call.headers().contains("If-None-Match")) {
             archive.putIfAbsent(key, content, TIMEOUT);
         } else {
             archive.put(key, content, TIMEOUT);
@@ -202,14 +241,5 @@ final class S3Server implements AutoCloseable {
                                         .formatted(object.key(), object.sizeBytes(), object.modified()))
                         .collect(Collectors.joining(
                                 "", "<ListBucketResult><IsTruncated>false</IsTruncated>", "</ListBucketResult>")));
-    }
-
-    private static void send(HttpExchange call, Answer answer) throws IOException {
-        try (call) {
-            call.sendResponseHeaders(
-                    answer.status(),
-                    answer.body().hasRemaining() ? answer.body().remaining() : -1);
-            Channels.newChannel(call.getResponseBody()).write(answer.body().duplicate());
-        }
     }
 }
