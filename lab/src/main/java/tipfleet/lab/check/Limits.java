@@ -2,7 +2,7 @@ package tipfleet.lab.check;
 
 import static tipfleet.lab.check.Times.SECOND;
 
-/** The times that the promises allow, in microseconds. docs/promises.md explains each. */
+/** The times that the promises allow, in microseconds. */
 final class Limits {
     /** P3: a lease lapses less than this long after the last confirmed contact. */
     static final long LEASE = 2 * SECOND;
