@@ -30,3 +30,4 @@
 - [After 70 minutes, merging took more time and waits rose by half](waits-rise-after-70-minutes.md)
 - [An import dropped the end of a gzip file, and let one hash name two blocks](import-drops-or-repeats-blocks.md)
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
+- [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)

@@ -101,9 +101,10 @@ class ImportedRoutesIT {
             Map<String, String> expected = answers(posted);
             assertThat(expected).allSatisfy((_, answer) -> assertThat(answer).doesNotContain("\"error\"", "NOTOK"));
             for (UpFleet imported : List.of(whole, below)) {
-                answers(imported).forEach((question, answer) -> assertThat(answer)
-                        .as("%s in %s", question, imported.directory())
-                        .isEqualTo(expected.get(question)));
+                answers(imported)
+                        .forEach((question, answer) -> assertThat(answer)
+                                .as("%s in %s", question, imported.directory())
+                                .isEqualTo(expected.get(question)));
             }
         }
     }
@@ -119,7 +120,14 @@ class ImportedRoutesIT {
             Block made = ledger.next().toBlock();
             made.accounts().forEach(account -> state.put(account.address(), account));
             List<Account> accounts = blocks.size() == OWN_FIRST ? List.copyOf(state.values()) : made.accounts();
-            blocks.add(new Block(made.height(), made.hash(), made.parent(), made.time(), made.transactions(), accounts, made.ethereum()));
+            blocks.add(new Block(
+                    made.height(),
+                    made.hash(),
+                    made.parent(),
+                    made.time(),
+                    made.transactions(),
+                    accounts,
+                    made.ethereum()));
             var line = new ByteArrayOutputStream();
             BlockJson.write(blocks.getLast(), line);
             lines.add(line.toString(UTF_8));
@@ -128,7 +136,8 @@ class ImportedRoutesIT {
 
     private UpFleet fleet(String name) throws IOException {
         Path archive = folder.resolve(name + "-archive");
-        return new UpFleet(folder.resolve(name), "--archive", archive, "--replicas", 1, "--coordinators", 1, "--ledger", "none");
+        return new UpFleet(
+                folder.resolve(name), "--archive", archive, "--replicas", 1, "--coordinators", 1, "--ledger", "none");
     }
 
     private static void post(UpFleet fleet, List<String> some) {
@@ -139,11 +148,16 @@ class ImportedRoutesIT {
     }
 
     private Map<String, String> answers(UpFleet fleet) throws Exception {
-        UpFleet.eventually(() -> fleet.query(REPLICA, "/v1/tip").at("/block/hash"), blocks.getLast().hash().toString()::equals);
+        UpFleet.eventually(
+                () -> fleet.query(REPLICA, "/v1/tip").at("/block/hash"),
+                blocks.getLast().hash().toString()::equals);
         Map<String, String> answers = new LinkedHashMap<>();
         for (int place : List.of(1, 100, 256, OWN_FIRST - 1, OWN_FIRST, BLOCKS - 1)) {
-            about(blocks.get(place), PATHS).forEach(path -> answers.put(path, fleet.query(REPLICA, path).toString()));
-            about(blocks.get(place), CALLS).forEach(call -> answers.put(call, call(fleet, call).toString()));
+            about(blocks.get(place), PATHS)
+                    .forEach(
+                            path -> answers.put(path, fleet.query(REPLICA, path).toString()));
+            about(blocks.get(place), CALLS)
+                    .forEach(call -> answers.put(call, call(fleet, call).toString()));
         }
         answers.put("the stream", streamAfter(fleet, blocks.get(OWN_FIRST - 5)));
         return answers;
@@ -176,11 +190,16 @@ class ImportedRoutesIT {
 
     private static String streamAfter(UpFleet fleet, Block block) {
         String path = "/v1/stream?blocks=all&after=" + block.height() + ":" + block.hash();
-        HttpRequest request = HttpRequest.newBuilder(fleet.url(REPLICA).resolve(path)).build();
+        HttpRequest request =
+                HttpRequest.newBuilder(fleet.url(REPLICA).resolve(path)).build();
         return UpFleet.eventually(
                         () -> {
-                            try (Stream<String> events = Http.CLIENT.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
-                                return events.filter(line -> line.contains("transactionCount")).limit(10).toList();
+                            try (Stream<String> events = Http.CLIENT
+                                    .send(request, HttpResponse.BodyHandlers.ofLines())
+                                    .body()) {
+                                return events.filter(line -> line.contains("transactionCount"))
+                                        .limit(10)
+                                        .toList();
                             }
                         },
                         events -> events.size() == 10)

@@ -83,6 +83,10 @@ final class FolderGuard {
         if (rewind != null) {
             follow(rewind);
             return false;
+        } else if (isProved() && !last.rewinds().containsAll(granted.rewinds())) {
+            // Its own log is short enough, but it may have read catalogs of the old branch.
+            restart(StoreRewind.NONE, "the fleet has rewound");
+            return false;
         } else if (!FolderProof.continues(granted, last)) {
             restart(StoreRewind.NONE, "the coordinator may have lost blocks that it had settled");
             return false;

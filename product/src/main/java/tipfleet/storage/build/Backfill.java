@@ -33,7 +33,7 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
 /**
- * Cuts the indexes that were added after some heights were sealed, from those heights' blocks. One thread owns it.
+ * Cuts the indexes that were added after some heights were sealed, or that a rewind has dropped runs of, from those heights' blocks. One thread owns it.
  *
  * <p>The lowest gap is split into <i>pieces</i> of a segment's size. The replicas share the next few pieces, and each cuts and uploads all
  * parts of its own, so that a block is downloaded once. Pieces are sealed in order, as segments are, so every replica plans the same merges.
@@ -139,8 +139,10 @@ public final class Backfill {
      */
     private Piece pieceAt(long first, Gap gap, RunPolicy cutting, Shards shards, Duties duties) throws IOException {
         List<Settled> entries = new ArrayList<>();
+        // Each rewind's pieces get names of their own, since a collector may still be deleting the last one's.
+        long sequence = (long) catalogs.branch() << Integer.SIZE;
         do {
-            entries.add(new Settled(entries.size(), blocks.at(first + entries.size()), false));
+            entries.add(new Settled(sequence++, blocks.at(first + entries.size()), false));
         } while (entries.size() <= gap.last() - first && policy.firstSegment(entries) == null);
         Segment segment = new Segment(entries);
         int level = entries.size() > gap.last() - first ? MergePlanner.PERIOD_LEVEL + 1 : 0;

@@ -122,6 +122,11 @@ public final class ArchivedCatalogs {
         return standing.chain().level();
     }
 
+    /** See {@link FleetStanding#branch}. */
+    public int branch() {
+        return standing.branch();
+    }
+
     /** All that has been read or published so far. */
     public Catalog newest() {
         return newest;
@@ -183,6 +188,11 @@ public final class ArchivedCatalogs {
         }
         standing.requireRightToPublish();
         putVetted(newest().join(catalog));
+    }
+
+    /** Throws unless this replica can tell that its history is still the fleet's. */
+    public void requireCurrent() throws IOException {
+        standing.requireRightToPublish();
     }
 
     /** Whether the chain has a log hash, and the archive lacks nothing else. */

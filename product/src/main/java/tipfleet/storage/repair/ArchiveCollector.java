@@ -152,6 +152,8 @@ public final class ArchiveCollector {
             lasting.remove(wider);
             return;
         }
+        // To a replica that has missed a rewind, the new branch's runs look replaced by the old branch's.
+        catalogs.requireCurrent();
         counters.collectedObjects.add(ArchivedRuns.delete(archive, run, ArchivedRuns.TIMEOUT));
         replaced.remove(run);
     }

@@ -15,6 +15,8 @@ import tipfleet.protocol.shard.Owners;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.FleetStanding;
+import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.duty.HistoryTiming;
@@ -42,7 +44,9 @@ class ArchiveCollectorTest {
                 .toList()) {
             bucket.put(ArchivedRuns.key(part), new byte[1], GRACE);
         }
-        var catalogs = new ArchivedCatalogs(bucket);
+        var standing = new FleetStanding(bucket, _ -> LogWitness.Testimony.CANNOT_SAY);
+        standing.standAlone();
+        var catalogs = new ArchivedCatalogs(bucket, standing, Catalog.EMPTY, Indexes.STANDARD);
         catalogs.putTwice(new Catalog(0, null, null, runs));
         var listed = new LongAdder();
         var nanos = new AtomicLong();

@@ -91,6 +91,25 @@ class StoreRewindTest {
     }
 
     @Test
+    void aCollectorThatHasNotHeardOfTheRewindLeavesTheNewBranchsRuns() throws IOException {
+        start(1, Stores.TINY.policy(), 30);
+        fleet.rest();
+        try (BlockStore cutOff = fleet.cutOff(ID)) {
+            fleet.start("replica-1");
+            fleet.rewindTo(4);
+            fleet.grow(8);
+            List<String> before = runKeys();
+
+            for (int grace = 0; grace < 3; grace++) {
+                fleet.sleep(fleet.settings().timing().grace());
+                Stores.work(cutOff);
+            }
+
+            assertThat(runKeys()).containsAll(before);
+        }
+    }
+
+    @Test
     void aFolderFromBeforeTwoRewindsKeepsWhatIsBelowBoth() throws IOException {
         start(2, Stores.FOLDING, 30);
         fleet.stop(ID);
