@@ -12,6 +12,8 @@ interface Books {
   checkpoint: Schemas["BlockName"];
   pending: { height: number; id: string }[];
   credited: string[];
+  /** The highest height up to which deposits have been credited. */
+  creditedTo: number;
   /** How many pending deposits forks have taken back. */
   undone: number;
 }
@@ -33,7 +35,7 @@ function save(books: Books): Books {
 
 async function load(): Promise<Books> {
   if (existsSync(file)) return JSON.parse(readFileSync(file, "utf8")) as Books;
-  return save({ checkpoint: answered(await api.GET("/v1/tip")), pending: [], credited: [], undone: 0 });
+  return save({ checkpoint: answered(await api.GET("/v1/tip")), pending: [], credited: [], creditedTo: -1, undone: 0 });
 }
 
 async function depositsIn(block: string): Promise<string[]> {
@@ -52,10 +54,15 @@ async function handle(books: Books, event: string, text: string): Promise<Books>
   if (event === "finalized") {
     const { height } = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
     const final = books.pending.filter((deposit) => deposit.height <= height).map((deposit) => deposit.id);
-    return save({ ...books, pending: books.pending.slice(final.length), credited: [...books.credited, ...final] });
+    return save({
+      ...books,
+      pending: books.pending.slice(final.length),
+      credited: [...books.credited, ...final],
+      creditedTo: Math.max(books.creditedTo, height),
+    });
   }
   const ancestor = event === "fork" ? (JSON.parse(text) as Schemas["ForkAnswer"]).data.commonAncestor : null;
-  if (ancestor === null) {
+  if (ancestor === null || ancestor.height < books.creditedTo) {
     console.error(`someone must look at this: ${event} ${text}`);
     process.exit(1);
   }

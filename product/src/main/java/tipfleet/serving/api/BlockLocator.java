@@ -24,21 +24,29 @@ import tipfleet.storage.store.Snapshot;
  * </pre>
  */
 public record BlockLocator(List<BlockName> newestFirst) {
+    public static final String FINALIZED_UNDONE = "a rewind has undone a finalized block of this client's branch";
+
     private static final int MOST_ANCESTORS = 16;
 
-    /** Far more than any fork that a fleet follows. */
-    private static final int DEEPEST_FORK = 1024;
+    /** Each step down a branch may read the archive, so a deep fork takes several turns. */
+    static final int MOST_STEPS_A_TURN = 32;
 
     /**
-     * How a locator has left the chain.
+     * The newest blocks of a branch that has left the chain.
      *
      * @param abandoned newest first
-     * @param ancestor the newest block on both; null if the branch is not known that far down
+     * @param parent that of the oldest; null if the fleet does not know it
+     * @param goesOn whether the parent is off the chain too
      */
-    public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {
+    public record Fork(List<BlockName> abandoned, @Nullable BlockName parent, boolean goesOn) {
         /** Whether the blocks are not known to have lost: they descend from the tip, or may. */
         boolean mayExtend(BlockHeader tip) {
             return abandoned.getLast().height() > tip.height();
+        }
+
+        /** Whether an operator's rewind has given up one of them although it was finalized. */
+        public boolean undoesFinalized(Admitted at) {
+            return false;
         }
     }
 
@@ -86,14 +94,15 @@ public record BlockLocator(List<BlockName> newestFirst) {
                 break;
             }
             if (isBeforeFirst(block, snapshot) && !abandoned.isEmpty()) {
-                return new Fork(abandoned, null);
+                return new Fork(abandoned, null, false);
+            }
+            if (abandoned.size() == MOST_STEPS_A_TURN) {
+                return new Fork(abandoned, block, true);
             }
             abandoned.add(block);
-            block = abandoned.size() < newestFirst.size()
-                    ? newestFirst.get(abandoned.size())
-                    : abandoned.size() < DEEPEST_FORK ? parent(block, at) : null;
+            block = abandoned.size() < newestFirst.size() ? newestFirst.get(abandoned.size()) : parent(block, at);
         }
-        return abandoned.isEmpty() ? null : new Fork(abandoned, block);
+        return abandoned.isEmpty() ? null : new Fork(abandoned, block, false);
     }
 
     private static boolean isBeforeFirst(BlockName block, Snapshot snapshot) {

@@ -34,21 +34,35 @@ public final class EventStream {
         LOST
     }
 
-    /** What has been sent, with the heights of the marks. */
+    /**
+     * What has been sent, with the heights of the marks.
+     *
+     * @param searched how far down the client's branch earlier turns have looked for the chain. Release 0.6.0 ignores it
+     */
     private record Position(
-            Told told, long safe, long finalized, @Nullable BlockLocator locator) {
+            Told told,
+            long safe,
+            long finalized,
+            @Nullable BlockLocator locator,
+            @Nullable BlockName searched) {
         static Position parse(String text) {
             String[] words = text.split(" ", -1);
             return new Position(
                     Told.valueOf(words[0]),
                     Long.parseLong(words[1]),
                     Long.parseLong(words[2]),
-                    BlockLocator.parse(words[3]));
+                    BlockLocator.parse(words[3]),
+                    words.length > 4 ? BlockName.parse(words[4]) : null);
+        }
+
+        Position searchedTo(BlockName block) {
+            return new Position(told, safe, finalized, locator, block);
         }
 
         @Override
         public String toString() {
-            return told + " " + safe + " " + finalized + " " + Objects.toString(locator, "");
+            return told + " " + safe + " " + finalized + " " + Objects.toString(locator, "")
+                    + (searched == null ? "" : " " + searched);
         }
     }
 
@@ -66,7 +80,7 @@ public final class EventStream {
     public static String firstPosition(Route.Stream route) {
         BlockName after = route.after();
         BlockLocator locator = after == null ? null : new BlockLocator(List.of(after));
-        return new Position(Told.NOTHING, NO_MARK, NO_MARK, locator).toString();
+        return new Position(Told.NOTHING, NO_MARK, NO_MARK, locator, null).toString();
     }
 
     /** The ledger is lost when it has left the tip's chain by a fork that the fleet cannot follow. */
@@ -85,19 +99,26 @@ public final class EventStream {
     }
 
     private ByteBuffer turn(boolean everyBlock, Position from, boolean ledgerLost) {
+        BlockLocator.Fork fork = fork(from);
+        if (fork != null && fork.undoesFinalized(at)) {
+            // A client that went on would credit again what the new branch repeats, so the stream stays where it is.
+            lost(BlockLocator.FINALIZED_UNDONE);
+            return Turn.end(out, from.toString(), false).finish();
+        } else if (fork != null && fork.goesOn()) {
+            Position next = from.searchedTo(fork.abandoned().getLast());
+            return Turn.end(out.raw(": searching\n\n"), next.toString(), true).finish();
+        }
         if (from.told() == Told.LOST && !ledgerLost) {
             event("following", null, bodies.header(tip, tip));
         }
-        BlockName known = undoFork(from);
+        BlockName known = undoFork(from, fork);
         BlockName last = everyBlock ? blocksAfter(known) : tipAfter(from.told() == Told.NOTHING ? null : known);
         boolean behind = last.height() < tip.height();
         // A mark must never run ahead of the blocks that the client has.
         long safe = behind ? kept(from.safe(), known) : mark(Tag.SAFE, kept(from.safe(), known));
         long finalized = behind ? kept(from.finalized(), known) : mark(Tag.FINALIZED, kept(from.finalized(), known));
         if (ledgerLost) {
-            String message =
-                    "the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks";
-            event("lost", null, bodies.absence(tip, "ledger_lost", message, null));
+            lost("the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks");
         } else if (out.length() == 0) {
             out.raw(": confirmed\n\n");
         }
@@ -106,17 +127,30 @@ public final class EventStream {
                 || from.told() == Told.NOTHING
                 || !locator.last().equals(last);
         Position next = new Position(
-                ledgerLost ? Told.LOST : Told.FOLLOWING, safe, finalized, moved ? BlockLocator.at(last, at) : locator);
+                ledgerLost ? Told.LOST : Told.FOLLOWING,
+                safe,
+                finalized,
+                moved ? BlockLocator.at(last, at) : locator,
+                null);
         return Turn.end(out, next.toString(), behind).finish();
     }
 
+    private void lost(String message) {
+        event("lost", null, bodies.absence(tip, "ledger_lost", message, null));
+    }
+
+    /** While the block that the search has reached is off the chain, so are all that descend from it. */
+    private BlockLocator.@Nullable Fork fork(Position from) {
+        BlockLocator.Fork rest = from.searched() == null ? null : new BlockLocator(List.of(from.searched())).fork(at);
+        return rest != null || from.locator() == null ? rest : from.locator().fork(at);
+    }
+
     /** Tells of a fork, if there was one. Returns the newest block of the tip's chain that the client is known to have. */
-    private @Nullable BlockName undoFork(Position from) {
+    private @Nullable BlockName undoFork(Position from, BlockLocator.@Nullable Fork fork) {
         BlockLocator locator = from.locator();
         if (locator == null) {
             return null;
         }
-        BlockLocator.Fork fork = locator.fork(at);
         if (fork == null) {
             return locator.last();
         }
@@ -124,8 +158,8 @@ public final class EventStream {
             // The client has its block from the ledger, and is ahead of the fleet.
             throw new RefusalException(Refusals.AHEAD_OF_TIP);
         }
-        event("fork", fork.ancestor(), bodies.fork(tip, locator.last(), fork.ancestor()));
-        return fork.ancestor();
+        event("fork", fork.parent(), bodies.fork(tip, locator.last(), fork.parent()));
+        return fork.parent();
     }
 
     private BlockName tipAfter(@Nullable BlockName known) {

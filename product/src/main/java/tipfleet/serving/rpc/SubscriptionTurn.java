@@ -2,6 +2,7 @@ package tipfleet.serving.rpc;
 
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -19,7 +20,8 @@ import tipfleet.storage.store.Snapshot;
 
 /**
  * One {@link Turn} of an {@code eth_subscribe} call. Its bytes are the messages for the client, each followed by a line
- * break. The first turn gives the call's own reply. An answer that is no turn holds an error, and ends the subscription.
+ * break. The first turn gives the call's own reply. An answer that is no turn ends the subscription: it holds an
+ * error, or its status is a conflict because a finalized block was undone.
  */
 final class SubscriptionTurn {
     static final String PREFIX = "subscription ";
@@ -93,9 +95,13 @@ final class SubscriptionTurn {
                             ? locator
                             : sendFrom(locator.last().height() + 1));
         }
+        if (fork.undoesFinalized(at)) {
+            return new Reply(Status.CONFLICT.code, true, new byte[0]);
+        }
+        BlockName parent = fork.parent();
         long lowestHeight = fork.abandoned().getLast().height();
         // A fork may replace the fleet's first block, and the branches then have no stored block in common.
-        if (fork.ancestor() == null && lowestHeight != chain.firstHeight()) {
+        if (parent == null && lowestHeight != chain.firstHeight()) {
             throw new HistoryUnavailableException("this replica lacks an abandoned block", null);
         }
         // Newest first, so that a turn may end after any block: what is left is a shorter branch, whatever the tip
@@ -106,7 +112,10 @@ final class SubscriptionTurn {
             }
             notifyOf(chain.stored(fork.abandoned().get(undone)), true);
         }
-        return end(isFull() && fork.ancestor() != null ? BlockLocator.at(fork.ancestor(), at) : sendFrom(lowestHeight));
+        if (parent != null && fork.goesOn()) {
+            return end(new BlockLocator(List.of(parent)));
+        }
+        return end(isFull() && parent != null ? BlockLocator.at(parent, at) : sendFrom(lowestHeight));
     }
 
     /** Sends the block at that height, and more while there is room. Returns where the client then is. */

@@ -38,6 +38,7 @@ import tipfleet.serving.answer.Loops;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.BlockLocator;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
@@ -455,7 +456,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
         /** Going on after a turn that failed would leave a gap that the client could not see, so the socket ends. */
         private void took(@Nullable Source source, Answer answer) {
-            if (answer.status() != Status.PARTIAL) {
+            if (answer.status() == Status.CONFLICT) {
+                close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR, "ledger_lost: " + BlockLocator.FINALIZED_UNDONE);
+                return;
+            } else if (answer.status() != Status.PARTIAL) {
                 close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a block's logs are too large; use eth_getLogs");
                 return;
             }

@@ -1,6 +1,7 @@
 package tipfleet.serving.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -96,5 +97,21 @@ public final class Sample {
                         json("{'logs':[{'address':'%s','data':'0x%s'}]}".formatted(BOB, "0".repeat(logBytes[i])))))
                 .toList();
         return new Block(height, hash(name), parent, 0, transactions, List.of(), json("{}"));
+    }
+
+    /** A7, A8 and so many empty blocks, which differ with the name. */
+    public static Block[] longChain(int name, int blocks) {
+        List<Block> chain = new ArrayList<>(List.of(A7, A8));
+        for (long height = 9; height < 9 + blocks; height++) {
+            chain.add(new Block(
+                    height,
+                    new Hash(name, 0, 0, height),
+                    chain.getLast().hash(),
+                    0,
+                    List.of(),
+                    List.of(),
+                    Bytes.EMPTY));
+        }
+        return chain.toArray(Block[]::new);
     }
 }

@@ -8,22 +8,22 @@ import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.B9;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.query.BlockName;
 import tools.jackson.databind.JsonNode;
 
 class StreamTest {
@@ -89,6 +89,22 @@ class StreamTest {
                 .isEqualTo(8);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {17, 32, 33, 1_000, 3_000})
+    void aForkOfAnyDepthIsOneEvent(int depth) throws IOException {
+        BlockName left =
+                BlockName.of(replica.gate.moveTo(Sample.longChain(1, depth)).header());
+        moveTo(A7, A8, B9);
+
+        Wire stream = openAt("/v1/stream?blocks=all&after=" + left);
+
+        Map<String, String> event = stream.event();
+        assertThat(event).containsEntry("id", "8:" + A8.hash());
+        assertThat(forkIn(event).at("/data/abandoned/hash").asString())
+                .isEqualTo(left.hash().toString());
+        assertThat(stream.event()).containsEntry("id", "9:" + B9.hash());
+    }
+
     @Test
     void aMalformedIdIsRefused() throws IOException {
         assertThat(replica.get("/v1/stream", "Last-Event-ID: rubbish").at("/error/message"))
@@ -101,12 +117,7 @@ class StreamTest {
     void everyBlockOfABurstComesInOrderAndTheMarksAfterThem() throws IOException {
         Wire stream = openAt("/v1/stream?blocks=all&after=8:" + A8.hash());
         assertThat(stream.event()).containsEntry("event", "block").containsEntry("id", "9:" + A9.hash());
-        List<Block> chain = new ArrayList<>(List.of(A7, A8));
-        for (long height = 9; height < 9 + 3 * EventStream.MOST_BLOCKS_A_TURN; height++) {
-            Hash hash = new Hash(0, 0, 0, height);
-            chain.add(new Block(height, hash, chain.getLast().hash(), 0, List.of(), List.of(), Bytes.EMPTY));
-        }
-
+        List<Block> chain = List.of(Sample.longChain(0, 3 * EventStream.MOST_BLOCKS_A_TURN));
         replica.gate.marks = new Finality(300L, 200L);
         moveTo(chain.toArray(Block[]::new));
 

@@ -148,7 +148,7 @@ class GateTest implements Gate.Confirmer {
         assertThatThrownBy(() -> client.fork(at)).as("with no chain yet").isInstanceOf(RefusalException.class);
         gate.chainChanged(chain.get());
 
-        assertThat(client.fork(at).ancestor())
+        assertThat(client.fork(at).parent())
                 .isEqualTo(BlockName.of(outgoing.block().header()));
     }
 

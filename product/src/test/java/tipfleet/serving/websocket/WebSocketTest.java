@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,30 @@ class WebSocketTest {
 
         assertThat(notifications(8, id, "blockNumber"))
                 .containsExactly("0xc", "0xb", "0xa", "0x9", "0x8", "0x9", "0x9", "0x9");
+    }
+
+    @Test
+    void eachLogOfAForkThatTakesSeveralTurnsIsRemovedOnce() throws Exception {
+        replica.gate.moveTo(branch(0x10, 100, 1).toArray(Block[]::new));
+        String id = call("eth_subscribe", "'logs'").get("result").stringValue();
+
+        moveTo(A7, A8, WITH_LOGS);
+
+        assertThat(notifications(100, id, "blockNumber"))
+                .map(Long::decode)
+                .containsExactlyElementsOf(
+                        LongStream.range(8, 108).boxed().toList().reversed());
+        assertThat(notifications(3, id, "removed")).containsOnly("false");
+    }
+
+    @Test
+    void headsGoOnFromTheFirstBlockOfADeepForksNewBranch() throws Exception {
+        replica.gate.moveTo(Sample.longChain(1, 3_000));
+        String id = call("eth_subscribe", "'newHeads'").get("result").stringValue();
+
+        moveTo(A7, A8, A9, A10);
+
+        assertThat(notifications(2, id, "hash")).containsExactly("" + A9.hash(), "" + A10.hash());
     }
 
     @Test
