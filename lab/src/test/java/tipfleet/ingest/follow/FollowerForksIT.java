@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -82,6 +83,36 @@ class FollowerForksIT extends FollowerFixture {
         await().atMost(Child.PATIENCE).until(() -> traces.get() > 40);
 
         answers().assertCatchesUp();
+    }
+
+    @Test
+    void aForkDuringAReadCostsOnlyTheBlocksNearIt() throws Exception {
+        Child first = follow();
+        answers().awaitTip();
+        first.close();
+        anvil.mine(1, random);
+        String oldest = anvil.headHash();
+        anvil.mine(10, random);
+        anvil.create(Evm.CREATE_CHILD);
+        anvil.mine();
+        String newest = anvil.headHash();
+        AtomicInteger readsOfOldest = new AtomicInteger();
+        AtomicBoolean forked = new AtomicBoolean();
+        proxy.script = (method, params) -> {
+            String block = params == null ? "" : params.path(0).stringValue("");
+            if (method.equals("eth_getBlockReceipts") && block.equals(oldest) && forked.get()) {
+                readsOfOldest.incrementAndGet();
+            } else if (method.equals("debug_traceBlockByHash") && block.equals(newest) && !forked.getAndSet(true)) {
+                anvil.fork(1, 2, random);
+            }
+            return anvil.answer(method, params);
+        };
+
+        follow();
+
+        await().atMost(Child.PATIENCE).untilTrue(forked);
+        answers().assertCatchesUp();
+        assertThat(readsOfOldest).hasValue(0);
     }
 
     @Test

@@ -2,8 +2,13 @@ package tipfleet.ingest.follow;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 /** Reads blocks from one node and posts them to the fleet. Belongs to that node's {@link FollowLoop}. */
 final class ChainCopier {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final int PIECE_BLOCKS = 4;
 
     private final NodeClient client;
     private final EthereumNode node;
@@ -39,6 +45,9 @@ final class ChainCopier {
     private final FeedClient feed;
     private final BranchChoice.Node sightings;
     private final NodeStatus status;
+
+    /** The start of a branch whose reading has failed further up. */
+    private final Map<BlockHeader, Block> alreadyRead = new HashMap<>();
 
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
     ChainCopier(
@@ -165,8 +174,7 @@ final class ChainCopier {
             throws IOException, InterruptedException {
         BlockHeader last = branch.getLast();
         if (branch.getFirst().height() > ledger.stateFrom()) {
-            List<Block> blocks = new ArrayList<>(
-                    reader.read(branch.stream().map(BlockHeader::hash).toList()));
+            List<Block> blocks = readInPieces(branch);
             blocks.set(0, withLostAccounts(blocks.getFirst(), ledger));
             return postStride(Stride.confirmed(blocks, node), head, inherited, ledger);
         }
@@ -185,6 +193,22 @@ final class ChainCopier {
         }
         published(branch, head, ledger);
         return marks;
+    }
+
+    /** A fork of the newest blocks then costs only their piece, however often it comes. */
+    private List<Block> readInPieces(List<BlockHeader> branch) throws InterruptedException {
+        alreadyRead.keySet().retainAll(branch);
+        List<BlockHeader> unread = branch.stream()
+                .filter(header -> !alreadyRead.containsKey(header))
+                .toList();
+        for (List<BlockHeader> piece :
+                unread.stream().gather(Gatherers.windowFixed(PIECE_BLOCKS)).toList()) {
+            Iterator<Block> blocks =
+                    reader.read(piece.stream().map(BlockHeader::hash).toList()).iterator();
+            node.requireCanonical(piece.getLast());
+            piece.forEach(header -> alreadyRead.put(header, blocks.next()));
+        }
+        return branch.stream().map(alreadyRead::remove).collect(Collectors.toCollection(ArrayList::new));
     }
 
     private void catchUp(BlockHeader from, Finality inherited, long nodeHeight, LedgerView ledger)
