@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
+import static tipfleet.serving.websocket.ClientFrames.TEXT;
+import static tipfleet.serving.websocket.ClientFrames.frame;
+import static tipfleet.serving.websocket.ClientFrames.nextPayload;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,9 +41,6 @@ import tipfleet.serving.rpc.RpcFixture;
 
 /** What a WebSocket's client can make the server keep or wait for, with frames that no library would choose. */
 class SocketLimitsTest {
-    private static final int TEXT = 0x81;
-    private static final byte PING = (byte) 0x89;
-    private static final byte PONG = (byte) 0x8a;
     private static final int FIRST_FRAGMENT = 0x01;
     private static final int LAST_FRAGMENT = 0x80;
     private static final String CALL = RpcFixture.request("eth_blockNumber", "").replace('\'', '"');
@@ -316,25 +316,6 @@ class SocketLimitsTest {
 
     private static int closeCode(Wire socket) throws IOException {
         return ByteBuffer.wrap(nextPayload(socket)).getShort();
-    }
-
-    /** That of the next frame which is no ping or pong. */
-    private static byte[] nextPayload(Wire socket) throws IOException {
-        byte[] head = socket.bytes(2);
-        byte[] payload = socket.bytes(
-                head[1] < 126 ? head[1] : ByteBuffer.wrap(socket.bytes(2)).getChar());
-        return head[0] == PING || head[0] == PONG ? nextPayload(socket) : payload;
-    }
-
-    /** A client's frame, with a mask of zeros. */
-    private static String frame(int kind, String payload) {
-        ByteBuffer head = ByteBuffer.allocate(14).put((byte) kind);
-        if (payload.length() < 126) {
-            head.put((byte) (0x80 | payload.length()));
-        } else {
-            head.put((byte) 0xff).putLong(payload.length());
-        }
-        return ISO_8859_1.decode(head.putInt(0).flip()) + payload;
     }
 
     private static ByteBuf buffer(String frames) {
