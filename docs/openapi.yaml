@@ -8,6 +8,7 @@ info:
     gateway or replica also takes HEAD and OPTIONS. Later releases may add members to any object. docs/api.md explains the
     guarantees, and lists the errors that any request can get, such as those for its size or for an overloaded server.
 servers:
+  - {url: '/', description: 'The gateway or replica that serves this file'}
   - {url: 'http://127.0.0.1:8080', description: 'A gateway, a replica or a balancer'}
 tags:
   - {name: upstream, description: Served by a gateway that has an upstream node.}
@@ -439,6 +440,26 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Healthy'}
         '503': {$ref: '#/components/responses/Refused'}
+
+  /:
+    get:
+      operationId: getIndex
+      tags: [queries]
+      summary: A page that says what this port serves
+      responses:
+        '200':
+          description: HTML.
+          content: {text/html: {schema: {type: string}}}
+
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      tags: [queries]
+      summary: This file
+      responses:
+        '200':
+          description: YAML.
+          content: {application/yaml: {schema: {type: string}}}
 
   /metrics:
     get:

@@ -105,6 +105,8 @@ class OpenApiTest {
                 "/v1/accounts/" + ALICE + "/transactions?cursor=" + abandoned(ListName.history(ALICE)),
                 "/v1/accounts/x/transactions",
                 "/v1/stream",
+                "/",
+                "/openapi.yaml",
                 "/health/live",
                 "/health/ready",
                 "/metrics");
