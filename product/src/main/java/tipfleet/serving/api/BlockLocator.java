@@ -46,7 +46,10 @@ public record BlockLocator(List<BlockName> newestFirst) {
 
         /** Whether an operator's rewind has given up one of them although it was finalized. */
         public boolean undoesFinalized(Admitted at) {
-            return false;
+            return at.chain().get().rewinds().stream()
+                    .filter(rewind -> rewind.passedFinalized() != null)
+                    .anyMatch(
+                            rewind -> abandoned.stream().map(BlockName::hash).anyMatch(rewind.firstGivenUp()::equals));
         }
     }
 

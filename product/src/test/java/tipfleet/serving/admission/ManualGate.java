@@ -14,14 +14,19 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.Rewound;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.ListSnapshot;
 import tipfleet.storage.store.DamagedDataException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A gate that the test operates. */
 public final class ManualGate implements TipGate {
@@ -43,8 +48,7 @@ public final class ManualGate implements TipGate {
 
     public volatile LedgerStatus ledger = LedgerStatus.FOLLOWED;
 
-    /** What the coordinator has said. */
-    public volatile Chain known = Chain.EMPTY;
+    private volatile Chain known = Chain.EMPTY;
 
     /** For the tips to come. */
     public volatile Finality marks = Finality.NONE;
@@ -76,6 +80,15 @@ public final class ManualGate implements TipGate {
         current = new Admitted(
                 new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot, highest, level, () -> known);
         return snapshot;
+    }
+
+    /** Has the chain remember a rewind that gave up this finalized block and its descendants. */
+    public void rewoundPast(Block finalized) {
+        Settled anyBase = new Settled(0, tip().block(), false);
+        Rewound rewound = new Rewound(anyBase, null, 1, finalized.hash(), finalized.height());
+        ObjectNode chain = Mappers.JSON.valueToTree(Chain.EMPTY);
+        chain.set("lineage", Mappers.JSON.valueToTree(List.of(new GenerationStart(1, 2, 1, 0, 1, rewound))));
+        known = Mappers.JSON.treeToValue(chain, Chain.class);
     }
 
     public Admitted pin() {

@@ -106,6 +106,22 @@ class StreamTest {
     }
 
     @Test
+    void aClientOfABranchThatWasFinalizedIsToldThatItIsLostAndGetsNoBlock() throws IOException {
+        Block[] old = Sample.longChain(1, 100);
+        BlockName left = BlockName.of(replica.gate.moveTo(old).header());
+        replica.gate.rewoundPast(old[2]);
+        moveTo(A7, A8, B9);
+
+        Wire stream = openAt("/v1/stream?blocks=all&after=" + left);
+
+        assertThat(stream.event()).containsEntry("event", "lost");
+        assertThat(stream.fields()).containsEntry("event", "lost");
+        assertThat(openAt("/v1/stream?after=9:" + A9.hash()).event())
+                .as("another fork there")
+                .containsEntry("event", "fork");
+    }
+
+    @Test
     void aMalformedIdIsRefused() throws IOException {
         assertThat(replica.get("/v1/stream", "Last-Event-ID: rubbish").at("/error/message"))
                 .startsWith("Last-Event-ID: ");

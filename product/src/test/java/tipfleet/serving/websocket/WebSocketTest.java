@@ -175,7 +175,17 @@ class WebSocketTest {
     }
 
     @Test
-    void soIsASocketWithNoSubscription() throws Exception {
+    void aSubscriberIsToldWhenARewindUndoesAFinalizedBlock() throws Exception {
+        call("eth_subscribe", "'newHeads'");
+
+        replica.gate.rewoundPast(A9);
+        moveTo(A7, A8, B9);
+
+        assertThat(closed.get(30, TimeUnit.SECONDS)).isEqualTo(1011);
+    }
+
+    @Test
+    void aSocketWithNoSubscriptionIsToldWhenTheLedgerIsLost() throws Exception {
         replica.gate.ledger = LedgerStatus.WARNED;
 
         assertThat(closed.get(30, TimeUnit.SECONDS)).isEqualTo(1011);
