@@ -31,6 +31,8 @@ public final class ClientFrames {
         ByteBuffer head = ByteBuffer.allocate(14).put((byte) kind);
         if (payload.length() < 126) {
             head.put((byte) (0x80 | payload.length()));
+        } else if (payload.length() <= Character.MAX_VALUE) {
+            head.put((byte) 0xfe).putChar((char) payload.length());
         } else {
             head.put((byte) 0xff).putLong(payload.length());
         }
