@@ -2,12 +2,16 @@ package tipfleet.coordinator.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.EventLoopGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -22,6 +26,7 @@ import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.RosterLinks;
 import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.FleetId;
 
 /**
@@ -33,6 +38,7 @@ import tipfleet.runtime.os.FleetId;
 public final class PollBenchmark {
     private static final int REPLICAS = 400;
     private static final int ZONES = 3;
+    private static final IntPredicate IN_LOST_ZONE = number -> number % ZONES == 0;
 
     /** One process makes all their TLS handshakes, and more would time out on a small machine. */
     private static final int JOINING_TOGETHER = 50;
@@ -41,6 +47,9 @@ public final class PollBenchmark {
     private static final Duration BLOCK_INTERVAL = Duration.ofSeconds(2);
 
     private final HollowFleet fleet;
+    private final EventLoopGroup gatewayLoops =
+            Transport.eventLoops("gateways", Runtime.getRuntime().availableProcessors() / 2 + 1);
+    private final Set<HollowFront> lost = ConcurrentHashMap.newKeySet();
     private final Recorder waits = new Recorder(2);
     private final Recorder lateness = new Recorder(2);
     private final LongAdder refused = new LongAdder();
@@ -64,7 +73,7 @@ public final class PollBenchmark {
                 CoordinatorNode.format(node.data(), local.credentials().cluster(), id, node.id(), local.coordinators());
             }
         }
-        // No thread has the fronts of two zones.
+        // No thread has the replicas of two zones.
         int threads = ZONES * Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
         try (HollowFleet fleet = new HollowFleet(settings, threads, LocalNode::start)) {
             new PollBenchmark(fleet).run(Role.valueOf(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]));
@@ -88,7 +97,8 @@ public final class PollBenchmark {
             measure(window);
         }
         LocalNode leader = fleet.leader();
-        Runnable thaw = fleet.freeze(number -> number % ZONES == 0);
+        IntStream.range(0, count).filter(IN_LOST_ZONE).mapToObj(fronts::get).forEach(lost::add);
+        Runnable thaw = fleet.freeze(IN_LOST_ZONE);
         try {
             leader.pause();
             fleet.others(leader).getFirst().pause();
@@ -102,13 +112,16 @@ public final class PollBenchmark {
     private HollowFront gateway(int number) {
         Network network = fleet.networkOf(number);
         HollowFront front =
-                new HollowFront(Role.GATEWAY, "gateway-" + number, network, fleet.loopOf(number), fleet.seats);
+                new HollowFront(Role.GATEWAY, "gateway-" + number, network, gatewayLoops.next(), fleet.seats);
         RosterLinks.start(network, front.loop, fleet.seats, front.merged::rosterChanged);
         return front;
     }
 
     /** A thread that is late finds all the requests that have come meanwhile, as it would on its sockets. */
     private void keepAsking(HollowFront front, int rate, long firstDueNanos) {
+        if (lost.contains(front)) {
+            return;
+        }
         long nextNanos = firstDueNanos;
         for (long now = System.nanoTime(); nextNanos <= now; ) {
             long dueNanos = nextNanos;

@@ -210,7 +210,7 @@ final class HollowFleet implements AutoCloseable {
                 local.credentials(), "127.0.0.1", "127.0.0.1", local.settings().zone(number));
     }
 
-    EventLoop loopOf(int number) {
+    private EventLoop loopOf(int number) {
         List<EventExecutor> all =
                 StreamSupport.stream(loops.spliterator(), false).toList();
         return (EventLoop) all.get(number % all.size());

@@ -41,15 +41,6 @@ record AgreeingNodes(TipId tip, List<PolledNode> nodes) {
         return poll;
     }
 
-    boolean arePromptFollowers(long patience, long now) {
-        for (PolledNode node : nodes) {
-            if (node.leads() || !node.isPrompt(patience, now)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     private static @Nullable TipId agreedBy(List<PolledNode> nodes) {
         TipId tip = null;
         Map<String, StartNumbers> numbers = new TreeMap<>();

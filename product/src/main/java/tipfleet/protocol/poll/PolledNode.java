@@ -20,6 +20,7 @@ final class PolledNode {
     private int unanswered;
     private long owingSince;
     private long answered;
+    private long roundTripNanos;
     private PollReply reply = PollReply.SILENT;
 
     PolledNode(String name) {
@@ -50,6 +51,7 @@ final class PolledNode {
         boolean changed = !Objects.equals(latest.answer(), reply.answer());
         answered = poll;
         reply = latest;
+        roundTripNanos = poll == asked ? now - askedAt : roundTripNanos;
         unanswered = Math.clamp(asked - poll, 0, Math.max(0, unanswered - 1));
         owingSince = now;
         return changed;
@@ -60,9 +62,13 @@ final class PolledNode {
         return linked && (unanswered == 0 || now - owingSince < patience);
     }
 
-    /** Whether it was last asked that long ago, and as long ago as it wishes. */
-    boolean hasRested(long nanos, long now) {
-        return now - askedAt >= Math.max(nanos, reply.spacingNanos());
+    boolean wasAsked(long poll) {
+        return asked >= poll;
+    }
+
+    /** The last that it took, with no later poll under way. */
+    long roundTripNanos() {
+        return roundTripNanos;
     }
 
     /** What it has asked for, if it is among those that answer the latest polls. */

@@ -18,6 +18,8 @@ import tipfleet.protocol.Timing;
  * <p>The request must wait for poll 8. The nodes may have answered poll 7 before T1 started, and the client may have
  * had T1 from another front before it sent the request.
  *
+ * <p>A poll goes to a bare majority, since its packets are most of its cost. The other nodes are asked when those differ or one is late.
+ *
  * <p>A front that is linked to a {@link PollMerger} sends its polls there. It asks the nodes too once that one is late.
  *
  * <p>Calls must not overlap. After each, the host arranges a {@link #tick} at {@link #nextDeadlineNanos}.
@@ -26,7 +28,7 @@ public final class TipPoller {
     /** Long enough to ride out a stall or an election, and short enough to leave the client time for another front. */
     public static final long MAX_WAIT = 700 * Timing.MILLISECOND;
 
-    /** Busy followers get this long before the leader is asked too, and a poll that proves nothing is repeated. */
+    /** A node gets this long before another is asked in its place, and a poll that proves nothing is repeated. */
     private static final long PATIENCE = 3 * Timing.MILLISECOND;
 
     /**
@@ -35,7 +37,7 @@ public final class TipPoller {
      */
     static final long MERGER_PATIENCE = 20 * Timing.MILLISECOND;
 
-    /** A poll leaves at once if none is out, and otherwise this long after the last. The leader is asked no more often. */
+    /** A poll leaves at once if none is out, and otherwise this long after the last. */
     private static final long OVERLAP = Timing.MILLISECOND;
 
     /** Leaves a request time for a second poll, as it needs when the tip moves. */
@@ -174,33 +176,45 @@ public final class TipPoller {
     }
 
     private long nodesSpacing(long now) {
-        boolean needsLeader = !followersSuffice(now);
         long widest = 0;
-        for (PolledNode node : nodes) {
-            widest = Math.max(widest, node.leads() && !needsLeader ? 0 : node.wantedSpacing(poll.number()));
+        for (PolledNode node : chooseNodes(now)) {
+            widest = Math.max(widest, node.wantedSpacing(poll.number()));
         }
         return widest;
     }
 
-    /** While the leader has room, it is asked too. A proof then takes the second reply of three, which hides one node's stall. */
     private void askNodes(long now) {
-        for (PolledNode node : nodes) {
-            boolean spared =
-                    node.leads() && (spacing > OVERLAP || !node.hasRested(OVERLAP, now)) && followersSuffice(now);
-            if (node.mayAsk(poll.number(), now) && !spared) {
+        for (PolledNode node : chooseNodes(now)) {
+            if (node.mayAsk(poll.number(), now)) {
                 node.asked(poll.number(), now);
                 host.ask(node.name, poll);
             }
         }
     }
 
-    private boolean followersSuffice(long now) {
+    /** The quickest majority that agrees and is prompt, or all the nodes if there is none. */
+    private List<PolledNode> chooseNodes(long now) {
+        List<PolledNode> chosen = nodes;
+        long least = Timing.NEVER;
         for (AgreeingNodes majority : majorities) {
-            if (majority.arePromptFollowers(PATIENCE, now)) {
-                return true;
+            long slowest = 0;
+            for (PolledNode node : majority.nodes()) {
+                slowest = Math.max(slowest, costOfAsking(node, now));
+            }
+            if (slowest < least) {
+                least = slowest;
+                chosen = majority.nodes();
             }
         }
-        return false;
+        return chosen;
+    }
+
+    /** The leader has other work, so it replaces only a follower that is much slower. */
+    private long costOfAsking(PolledNode node, long now) {
+        if (!node.isPrompt(PATIENCE, now)) {
+            return Timing.NEVER;
+        }
+        return node.wasAsked(poll.number()) ? 0 : 1 + node.roundTripNanos() + (node.leads() ? PATIENCE : 0);
     }
 
     private void decide(PollResult result) {

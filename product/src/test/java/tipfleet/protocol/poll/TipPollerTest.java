@@ -20,7 +20,7 @@ class TipPollerTest implements TipPoller.Host {
     private static final TipId T0 = new TipId(1, 5, 10, new Hash(1, 0, 0, 0));
     private static final TipId T1 = new TipId(1, 6, 11, new Hash(2, 0, 0, 0));
 
-    private final TipPoller poller = new TipPoller(List.of("A", "B", "C"), this);
+    private TipPoller poller = new TipPoller(List.of("A", "B", "C"), this);
     private final List<String> asked = new ArrayList<>();
     private final List<PollResult> results = new ArrayList<>();
     private long now;
@@ -38,7 +38,7 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Test
-    void anIdleFrontPollsNobodyAndTheLeaderOfBusyNodesIsSpared() {
+    void anIdleFrontPollsNobodyAndTheLeaderIsSpared() {
         assertThat(poller.nextDeadlineNanos()).isEqualTo(Timing.NEVER);
 
         long ticket = request();
@@ -52,19 +52,43 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Test
-    void whileTheNodesHaveRoomAStalledFollowerDelaysNothing() {
-        spacingMicros = 300;
+    void aStalledFollowerDelaysOnlyTheFirstPollAndIsTriedAgainWhenTheTipMoves() {
         long first = request();
         reply("A", first, T0);
+        runFor(3 * MILLISECOND);
+        long repeated = begun;
+        reply("A", repeated, T0);
+        reply("C", repeated, T0);
+        runFor(SECOND);
         reply("B", first, T0);
-        runFor(MILLISECOND);
+        asked.clear();
 
-        long second = request();
-        reply("A", second, T0);
-        reply("C", second, T0);
+        long next = request();
+        assertThat(asked).containsExactly("A" + next, "C" + next);
 
-        assertThat(asked).containsExactly("A2", "B2", "A3", "B3", "C3");
-        assertThat(results).last().isEqualTo(new PollResult(second, T0));
+        reply("A", next, T1);
+        assertThat(asked).endsWith("B" + next);
+    }
+
+    @Test
+    void ofFiveNodesOnlyTheThreeQuickestFollowersAreAsked() {
+        List<String> quickestFirst = List.of("C", "E", "A", "D", "B");
+        poller = new TipPoller(quickestFirst.stream().sorted().toList(), this);
+        quickestFirst.forEach(node -> poller.linkChanged(node, true, now));
+        request();
+        for (String node : quickestFirst) {
+            runFor(100_000);
+            reply(node, 1, T0);
+        }
+        runFor(SECOND);
+        asked.clear();
+
+        long ticket = request();
+        runFor(2 * MILLISECOND);
+        Stream.of("A", "D", "E").forEach(node -> reply(node, ticket, T0));
+
+        assertThat(asked).containsExactly("A2", "D2", "E2");
+        assertThat(results).last().isEqualTo(new PollResult(ticket, T0));
     }
 
     @Test
@@ -152,7 +176,7 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Test
-    void aPollLeavesAsSoonAsTheLastIsDecidedAndTheLeaderIsAskedOnlyOnceAMillisecond() {
+    void aPollLeavesAsSoonAsTheLastIsDecided() {
         spacingMicros = 0;
         long paced = request();
         Stream.of("A", "B", "C").forEach(node -> reply(node, paced, T0));
@@ -160,11 +184,11 @@ class TipPollerTest implements TipPoller.Host {
 
         long first = request();
         request();
-        assertThat(asked).containsExactly("A3", "B3", "C3");
+        assertThat(asked).containsExactly("A3", "B3");
         reply("A", first, T0);
         reply("B", first, T0);
 
-        assertThat(asked).endsWith("C3", "A4", "B4");
+        assertThat(asked).endsWith("B3", "A4", "B4");
     }
 
     @Test
