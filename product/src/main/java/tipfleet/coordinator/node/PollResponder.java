@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
@@ -14,10 +15,13 @@ import tipfleet.protocol.poll.PollPacing;
 import tipfleet.runtime.control.Downlink.ForPoller;
 import tipfleet.runtime.net.Link;
 import tipfleet.runtime.net.LinkHandler;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.MonotonicClock;
 
 /**
- * Answers the polls of one kind of front, on the loop that carries each link. It asks nothing of the coordinator or of the log's thread.
+ * Answers the polls of one kind of front, on a loop of their own. It asks nothing of the coordinator or of the log's thread.
+ *
+ * <p>With two of five nodes down, every proof needs the leader's reply. That must not wait while the leader writes to each replica.
  */
 final class PollResponder implements LinkHandler<Poll, ForPoller> {
     private static final double SHARE_OF_A_LOOP = 0.4;
@@ -25,6 +29,7 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
     /** A loop has other work, which is put down to the polls when they are few. So their cost has a ceiling. */
     private static final long MOST_NANOS_A_POLL = 80_000;
 
+    private static final EventLoop LOOP = Transport.eventLoops("polls", 1).next();
     private static final ThreadLocal<PollPacing> PACING = ThreadLocal.withInitial(PollResponder::paceThisLoop);
     private static final ForPoller.Clock CLOCK = new ForPoller.Clock(new SecureRandom().nextLong());
 
@@ -43,6 +48,11 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
         this.host = host;
         this.register = register;
         this.counters = counters;
+    }
+
+    @Override
+    public EventLoop ownLoop() {
+        return LOOP;
     }
 
     @Override

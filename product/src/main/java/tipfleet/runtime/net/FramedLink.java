@@ -4,13 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tipfleet.runtime.os.Lifecycle;
 
@@ -34,6 +37,11 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
 
     static <I, O> void install(
             Channel channel, Codec<I> in, Codec<O> out, Service<?, ?> service, LinkHandler<I, O> handler) {
+        EventLoop wanted = handler.ownLoop();
+        if (wanted != null && !wanted.inEventLoop()) {
+            move(channel, wanted, () -> install(channel, in, out, service, handler));
+            return;
+        }
         int maxBytes = service.maxMessageBytes();
         long pingMillis = service.pingInterval().toMillis();
         FramedLink<I, O> link = new FramedLink<>(channel, in, out, handler);
@@ -45,6 +53,24 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
                         new LengthFieldBasedFrameDecoder(maxBytes, 0, Integer.BYTES, 0, Integer.BYTES),
                         link);
         Lifecycle.orCrash(() -> handler.opened(link)).run();
+    }
+
+    /** What has been read behind the handshake is held until the link is set up. A channel that closes meanwhile is never set up. */
+    private static void move(Channel channel, EventLoop loop, Runnable setup) {
+        ByteToMessageDecoder holder = new ByteToMessageDecoder() {
+            @Override
+            protected void decode(ChannelHandlerContext context, ByteBuf held, List<Object> out) {}
+        };
+        channel.pipeline().addLast(holder);
+        EventLoop first = channel.eventLoop();
+        // Behind the events that the first loop has yet to fire.
+        channel.deregister()
+                .addListener(_ -> first.execute(() -> loop.register(channel).addListener(registered -> {
+                    if (registered.isSuccess() && channel.isActive()) {
+                        setup.run();
+                        channel.pipeline().remove(holder);
+                    }
+                })));
     }
 
     @Override
