@@ -1,9 +1,12 @@
 package tipfleet.ingest.feed;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.storage.blockfile.BlockEncoder;
 import tipfleet.storage.relay.Deltas;
 import tipfleet.storage.relay.Relay;
@@ -14,8 +17,6 @@ import tipfleet.storage.relay.RepeatedRange;
  * thread.
  */
 final class BlockPush implements BlockEncoder.Listener, AutoCloseable {
-    /** Half of the successors that a replica imports by default. */
-    private static final int MAX_BACKLOG = 8;
 
     /** A smaller block spreads in less time than a search for repeats would take. */
     private static final long SMALLEST_SEARCHED_BYTES = 1_000_000;
@@ -31,7 +32,7 @@ final class BlockPush implements BlockEncoder.Listener, AutoCloseable {
         block = header.hash();
         wanted = chain.known(block) == null
                 && header.height() > ChainViews.finalHeight(chain)
-                && chain.successors().size() < MAX_BACKLOG;
+                && !isBacklogged(chain.successors());
         if (wanted && sizeBytes >= SMALLEST_SEARCHED_BYTES) {
             rivals.openRivals(header, chain, spool);
         }
@@ -60,5 +61,13 @@ final class BlockPush implements BlockEncoder.Listener, AutoCloseable {
     @Override
     public void close() {
         rivals.close();
+    }
+
+    /** Whether half as much waits to become the tip as a replica imports ahead by default. */
+    static boolean isBacklogged(List<Registered> successors) {
+        long bytes = successors.stream()
+                .mapToLong(entry -> entry.block().sizeBytes())
+                .sum();
+        return ImportPlan.Limits.DEFAULT.isTooFarAhead(2 * successors.size() + 1, 2 * bytes);
     }
 }

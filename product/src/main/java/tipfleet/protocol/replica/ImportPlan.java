@@ -60,7 +60,7 @@ public record ImportPlan(
             }
         }
 
-        boolean isTooFarAhead(int blocks, long bytes) {
+        public boolean isTooFarAhead(int blocks, long bytes) {
             return blocks > blocksAhead && bytes > retainedBytes / 8;
         }
     }
