@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -38,7 +37,6 @@ import tipfleet.runtime.os.FleetId;
 public final class PollBenchmark {
     private static final int REPLICAS = 400;
     private static final int ZONES = 3;
-    private static final IntPredicate IN_LOST_ZONE = number -> number % ZONES == 0;
 
     /** One process makes all their TLS handshakes, and more would time out on a small machine. */
     private static final int JOINING_TOGETHER = 50;
@@ -97,8 +95,11 @@ public final class PollBenchmark {
             measure(window);
         }
         LocalNode leader = fleet.leader();
-        IntStream.range(0, count).filter(IN_LOST_ZONE).mapToObj(fronts::get).forEach(lost::add);
-        Runnable thaw = fleet.freeze(IN_LOST_ZONE);
+        IntStream.range(0, count)
+                .filter(PollBenchmark::isInLostZone)
+                .mapToObj(fronts::get)
+                .forEach(lost::add);
+        Runnable thaw = fleet.freeze(PollBenchmark::isInLostZone);
         try {
             leader.pause();
             fleet.others(leader).getFirst().pause();
@@ -107,6 +108,10 @@ public final class PollBenchmark {
         } finally {
             thaw.run();
         }
+    }
+
+    private static boolean isInLostZone(int number) {
+        return number % ZONES == 0;
     }
 
     private HollowFront gateway(int number) {

@@ -16,8 +16,8 @@ import tipfleet.protocol.roster.RosterEntry;
  * @param zone null if the operator has given none
  */
 public record Mergers(String kind, String front, @Nullable String zone) {
-    /** The nodes answer this many busy fronts sooner than a second hop would. */
-    public static final int MOST_UNMERGED = 32;
+    /** The nodes answer this many busy fronts about as soon as a second hop would, and spare the mergers' one core. */
+    public static final int MOST_UNMERGED = 64;
 
     /** How many mergers that many fronts need. With the square root, a node and a merger answer equally many. */
     public static int neededBy(int fronts) {
