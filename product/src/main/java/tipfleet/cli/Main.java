@@ -51,6 +51,7 @@ public final class Main {
             DrainCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RewindCommand.class,
             MembersCommand.class);
 
     // DefaultSettings reads the value; it is declared here so that every command accepts and describes it.

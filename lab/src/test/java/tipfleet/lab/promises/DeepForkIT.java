@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.runtime.os.BackgroundLoop;
 
-/** The way on from a fork deeper than the window, as docs/operations.md gives it. */
+/** Forks below the final height, which a fleet follows by rewinding. */
 @Tag("long")
 class DeepForkIT {
     private final HandLedger ledger = new HandLedger();
@@ -19,36 +27,211 @@ class DeepForkIT {
     @TempDir
     private Path folder;
 
+    private UpFleet fleet;
+
+    @AfterEach
+    void stop() {
+        fleet.close();
+    }
+
     @Test
-    void theOldFleetServesOnAndRaisesAnAlarmWhileANewOneTakesTheNewBranch() throws Exception {
-        try (UpFleet old = smallFleet("old");
-                UpFleet fresh = smallFleet("new")) {
-            Block first = ledger.first(7);
-            old.publish(first);
-            Block shared = old.publishBranch(ledger, first, 3);
-            Block deadTip = old.publishBranch(ledger, shared, 20);
-            Block rival = ledger.after(shared, 3);
+    void publishCarriesTheFleetOverForksOfUpToAThousandBlocksInOneStepEach() throws Exception {
+        start("--replicas", 2);
+        Block first = ledger.first(7);
+        fleet.publish(first);
+        Block tip = grow(first, 1_100);
+        publish(first, tip);
+        List<Block> tips = new ArrayList<>(List.of(tip));
 
-            assertThat(old.offer("", rival).at("/error/code")).isEqualTo("fork_too_deep");
-            old.awaitView(old.leader(), view -> view.path("alarms").toString().contains("fork_too_deep"));
+        try (TipWatch watch = new TipWatch()) {
+            for (int depth : List.of(17, 40, 400, 1_000)) {
+                Block shared = tip.ancestor(depth);
+                tip = grow(shared, depth + 1);
+                publish(shared, tip);
+                assertRight(tip);
+                tips.add(tip);
+            }
+            assertThat(tips.stream().map(Block::hash)).containsSubsequence(watch.seen());
+        }
 
-            Path chain = Files.writeString(
-                    folder.resolve("chain"),
-                    old.export("--chain", shared.hash()).out());
-            Launcher.Result published = Launcher.run("publish", "--dir", fresh.directory(), "--wait", chain);
-            assertThat(published.status()).as(published.err()).isZero();
-            fresh.publishAndAwaitTip(rival);
+        for (Block abandoned : List.of(tips.getFirst(), tips.get(2).ancestor(30), tips.get(3))) {
+            assertExports(abandoned);
+        }
+        assertRight(fleet.publishBranch(ledger, tip, 3));
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").isEmpty());
+    }
 
-            for (Question question : List.of(Question.tip(), Question.history(HandLedger.address(1), 100))) {
-                assertThat(question.problemWith(fresh.query("replica-0", question.path()), rival))
-                        .isEmpty();
-                assertThat(question.problemWith(old.query("replica-0", question.path()), deadTip))
+    @Test
+    void aReplayStartsNoRewindAndAReturnOrAShorterBranchTakesOneCommand() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(40);
+        Block left = fleet.publishBranch(ledger, shared, 30);
+        Block taken = grow(shared, 31);
+        publish(shared, taken);
+
+        assertThat(tryPublish(shared, left).out()).endsWith("abandoned " + left.height() + ":" + left.hash() + "\n");
+        Block returned = grow(left, 3);
+        assertThat(tryPublish(shared, returned).err())
+                .contains("was abandoned before", "tipfleet rewind --to " + shared.hash());
+        assertRight(taken);
+        assertThat(fleet.run("rewind", "--to", shared.hash()).status()).isZero();
+        assertRight(returned);
+        assertExports(taken);
+
+        Block shorter = grow(left.ancestor(20), 4);
+        assertThat(tryPublish(left.ancestor(20), shorter).err()).contains("ends no higher than the head");
+        assertThat(fleet.run("rewind", "--to", taken.hash()).err()).contains("no ancestor of the tip");
+        assertThat(fleet.run("rewind", "--to", left.ancestor(20).hash()).status())
+                .isZero();
+        assertRight(shorter);
+    }
+
+    @Test
+    void finalizedFallsOnlyByAnOperatorsWordAfterWhichPlainPostsBringTheBranch() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        Block left = ledger.after(fleet.publishBranch(ledger, shared, 4));
+        fleet.offer("?wait=tip&finalized=" + (shared.height() + 2), left);
+        Block taken = grow(shared, 6);
+
+        assertThat(fleet.offer("", taken.ancestor(5)).at("/error/code")).isEqualTo("fork_too_deep");
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("fork_too_deep"));
+        assertThat(fleet.run("rewind", "--to", shared.hash()).err()).contains("--past-finalized");
+        assertRight(left);
+
+        assertThat(fleet.run("rewind", "--to", shared.hash(), "--past-finalized")
+                        .status())
+                .isZero();
+        above(shared, taken.ancestor(2)).forEach(fleet::publish);
+        fleet.kill(fleet.feed());
+        fleet.wipe(fleet.feed());
+        fleet.restart(fleet.feed());
+        above(taken.ancestor(2), taken).forEach(fleet::publish);
+        assertRight(taken);
+        assertThat(fleet.query("replica-0", "/v1/blocks/finalized").at("/data/hash"))
+                .isEqualTo(shared.hash());
+        assertExports(left);
+    }
+
+    @Test
+    void aCommittedRewindFinishesWithNoFeedAndOutlastsOldDisksEverywhere() throws Exception {
+        start("--replicas", 2);
+        Block shared = begin(70);
+        Block left = grow(shared, 200);
+        publish(shared, left);
+        List<String> nodes = Stream.concat(fleet.ids("coordinator").stream(), fleet.ids("replica").stream())
+                .toList();
+        nodes.forEach(fleet::kill);
+        Map<String, Path> oldDisks = new HashMap<>();
+        for (String node : nodes) {
+            oldDisks.put(node, fleet.copyData(node));
+            fleet.restart(node);
+        }
+        assertRight(left);
+
+        Block taken = grow(shared, 201);
+        assertThat(tryPublish(shared, taken, "--no-wait").status()).isZero();
+        fleet.kill(fleet.feed());
+        nodes.forEach(fleet::kill);
+        for (String node : nodes) {
+            fleet.restart(node);
+        }
+        assertRight(taken);
+
+        nodes.forEach(fleet::kill);
+        try (TipWatch watch = new TipWatch()) {
+            for (String node : nodes) {
+                fleet.restoreData(node, oldDisks.get(node));
+                fleet.restart(node);
+            }
+            assertRight(taken);
+            assertThat(watch.seen()).containsExactly(taken.hash());
+        }
+        assertExports(left);
+    }
+
+    private void start(Object... options) throws IOException {
+        fleet = new UpFleet(
+                folder.resolve("fleet"),
+                Stream.concat(Stream.of("--ledger", "none"), Stream.of(options)).toArray());
+    }
+
+    private Block begin(int length) {
+        Block first = ledger.first(7);
+        fleet.publish(first);
+        return fleet.publishBranch(ledger, first, length);
+    }
+
+    private Block grow(Block from, int length) {
+        return Stream.iterate(from, ledger::after).skip(length).findFirst().orElseThrow();
+    }
+
+    private static List<Block> above(Block base, Block end) {
+        return end.chain().limit(end.height() - base.height()).toList().reversed();
+    }
+
+    private void publish(Block base, Block end) throws Exception {
+        Launcher.Result result = tryPublish(base, end, "--wait");
+        assertThat(result.status()).as(result.err()).isZero();
+    }
+
+    private Launcher.Result tryPublish(Block base, Block end, Object... options) throws Exception {
+        Path file = Files.write(
+                folder.resolve("blocks"),
+                above(base, end).stream().map(Block::toString).toList());
+        return fleet.run(
+                "publish", Stream.concat(Stream.of(options), Stream.of(file)).toArray());
+    }
+
+    private void assertExports(Block block) throws Exception {
+        Launcher.Result export = fleet.export(block.hash());
+        assertThat(Http.JSON.readTree(export.out())).as(export.err()).isEqualTo(block.json());
+    }
+
+    private void assertRight(Block tip) {
+        List<Question> questions = new ArrayList<>();
+        for (int account = 0; account < HandLedger.ACCOUNTS; account++) {
+            questions.add(Question.account(HandLedger.address(account)));
+            questions.add(Question.history(HandLedger.address(account), 100));
+        }
+        for (int step = 1; step <= 30; step++) {
+            questions.add(Question.transaction(HandLedger.paymentHash(step * ledger.payments() / 30)));
+            questions.add(Question.block(HandLedger.blockHash(step * ledger.blockCount() / 30)));
+            questions.add(Question.block(7 + step * (tip.height() - 7) / 30));
+        }
+        for (String replica : fleet.ids("replica")) {
+            UpFleet.eventually(() -> fleet.query(replica, "/v1/tip").at("/block/hash"), tip.hash()::equals);
+            for (Question question : questions) {
+                assertThat(question.problemWith(fleet.query(replica, question.path()), tip))
                         .isEmpty();
             }
         }
     }
 
-    private UpFleet smallFleet(String name) throws IOException {
-        return new UpFleet(folder.resolve(name), "--replicas", 1, "--coordinators", 1, "--ledger", "none");
+    /** Notes each change of the tip that the gateway gives. */
+    private final class TipWatch implements AutoCloseable {
+        private final List<String> seen = new CopyOnWriteArrayList<>();
+        private final BackgroundLoop loop = new BackgroundLoop("watch", this::look);
+
+        List<String> seen() {
+            return UpFleet.eventually(() -> List.copyOf(seen), tips -> !tips.isEmpty());
+        }
+
+        @Override
+        public void close() {
+            loop.close();
+        }
+
+        private Duration look() throws InterruptedException {
+            try {
+                Http reply = Http.get(fleet.url(fleet.ids("gateway").getFirst()).resolve("/v1/tip"));
+                if (reply.status() == 200 && (seen.isEmpty() || !seen.getLast().equals(reply.at("/block/hash")))) {
+                    seen.add(reply.at("/block/hash"));
+                }
+                return Duration.ofMillis(5);
+            } catch (IOException e) {
+                return Duration.ofMillis(100);
+            }
+        }
     }
 }

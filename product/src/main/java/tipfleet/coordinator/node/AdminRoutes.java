@@ -21,6 +21,7 @@ import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.ImportedPast;
+import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.runtime.control.AdminClient;
@@ -55,13 +56,16 @@ final class AdminRoutes {
     private final ArchivedMoves archivedMoves;
     private final FleetReporter reporter;
     private final ApiClient api;
+    private final PermitCheck check;
 
     AdminRoutes(
             CoordinatorHost host,
             MoveRegister moves,
             ArchivedMoves archivedMoves,
             FleetReporter reporter,
-            ApiClient api) {
+            ApiClient api,
+            PermitCheck check) {
+        this.check = check;
         this.archivedMoves = archivedMoves;
         this.host = host;
         this.member = host.member();
@@ -76,7 +80,8 @@ final class AdminRoutes {
                 .route("GET", "/v1/identity", call -> identify(call, identity.id()))
                 .route("POST", "/v1/imported", this::imported)
                 .route("POST", "/v1/members/replace", this::replace)
-                .route("POST", "/v1/restore", this::restore);
+                .route("POST", "/v1/restore", this::restore)
+                .route("POST", "/v1/rewind", this::permitRewind);
     }
 
     private void fleet(ApiCall call) throws IOException, InterruptedException {
@@ -126,6 +131,17 @@ final class AdminRoutes {
             commit(new Command.ImportPast(past));
         }
         call.respondJson(200, past);
+    }
+
+    private void permitRewind(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters(LOCAL);
+        RewindPermit permit = required("the body", call.json(RewindPermit.class));
+        required("to", permit.to());
+        if (!forwarded(call, "/v1/rewind", permit)) {
+            check.require(permit, host.observe().join().status().chain());
+            commit(new Command.PermitRewind(permit));
+        }
+        call.respondJson(200, permit);
     }
 
     /** Has the leader do it, unless this node leads. */

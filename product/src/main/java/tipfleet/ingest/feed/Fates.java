@@ -56,7 +56,9 @@ final class Fates {
     private static @Nullable Reading read(BlockInfo block, Chain chain) {
         BlockInfo known = chain.known(block.hash());
         Registered entry = chain.find(block.hash());
-        if (!block.equals(known)) {
+        if (chain.rewind() != null) {
+            return null;
+        } else if (!block.equals(known)) {
             Dropped dropped = chain.findDropped(block.hash());
             return new Reading(chain, dropped != null && dropped.is(block) ? Status.ABANDONED : null);
         } else if (entry == null) {

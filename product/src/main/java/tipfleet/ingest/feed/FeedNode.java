@@ -87,7 +87,9 @@ public final class FeedNode implements AutoCloseable {
         resources.add(new BackgroundLoop("indexer", new HashIndexer(registrar, hashes)::round));
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, hashes, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
-        Intake intake = new Intake(registrar, oldBlocks, spool, relay);
+        Rewinds rewinds = resources.add(new Rewinds(registrar, archive, oldBlocks, spool));
+        resources.add(new BackgroundLoop("rewinds", rewinds::round));
+        Intake intake = new Intake(registrar, oldBlocks, spool, relay, rewinds);
         SpoolArchiver archiver = new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current);
         resources.add(new BackgroundLoop("archiver", archiver::round));
         Runnable heartbeat = () -> {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.feed.PostReader.Posted;
+import tipfleet.ingest.publish.PostQuery;
+import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
@@ -17,6 +19,7 @@ import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.message.FromFeed;
@@ -52,12 +55,21 @@ final class Intake {
         }
     }
 
+    /**
+     * A line of blocks, as the fleet knows them.
+     *
+     * @param deep the last one's status, if they went to the archive for a rewind
+     */
+    record Accepted(List<BlockInfo> line, Receipt.@Nullable Status deep) {}
+
     private final Registrar registrar;
     private final OldBlocks oldBlocks;
     private final Spool spool;
     private final Relay relay;
+    private final Rewinds rewinds;
 
-    Intake(Registrar registrar, OldBlocks oldBlocks, Spool spool, Relay relay) {
+    Intake(Registrar registrar, OldBlocks oldBlocks, Spool spool, Relay relay, Rewinds rewinds) {
+        this.rewinds = rewinds;
         this.registrar = registrar;
         this.oldBlocks = oldBlocks;
         this.spool = spool;
@@ -65,12 +77,14 @@ final class Intake {
     }
 
     /**
-     * Stages all but the last of a line of blocks, and places that one as asked. Returns them as the fleet knows them, or
-     * throws the {@link ApiException} to answer with.
+     * Stages all but the last of a line of blocks, and places that one as asked. Throws the {@link ApiException} to answer with.
      */
-    List<BlockInfo> accept(List<Posted> line, PostTerms placement, Arrivals.Arrival arrival)
+    Accepted accept(List<Posted> line, PostQuery query, Arrivals.Arrival arrival)
             throws IOException, InterruptedException {
-        awaitParent(line.getFirst().block(), arrival);
+        PostTerms placement = query.placement();
+        if (!query.rewind()) {
+            awaitParent(line.getFirst().block(), arrival);
+        }
         Chain chain = registrar.awaitChain();
         if (placement.afterOrder() != null && chain.level() < FeatureLevel.ONE) {
             throw ApiException.badRequest(
@@ -80,10 +94,33 @@ final class Intake {
         if (!placement.finality().fits(line.getLast().block().height())) {
             throw PostRefusals.of(Verdict.WRONG_MARKS, line.getLast().file().info(), chain);
         }
+        Rewind rewind = chain.rewind();
+        if (rewind != null && chain.known(line.getLast().block().hash()) == null) {
+            if (!rewind.end().equals(line.getLast().file().info())) {
+                throw PostRefusals.rewinding();
+            }
+            return new Accepted(List.of(rewind.end()), Receipt.Status.ACCEPTED);
+        }
         List<Prepared> blocks = Parallel.mapAll(line, block -> prepare(block, chain));
         if (mayBeAncestorOfFirstBlock(blocks.getFirst(), chain)) {
             throw PostRefusals.beforeFirstBlock(blocks.getFirst().info().height());
         }
+        List<BlockInfo> known = blocks.stream().map(Prepared::info).toList();
+        List<EncodedBlock> unserved = blocks.stream()
+                .filter(block -> block.standing() == Standing.UNSERVED)
+                .map(Prepared::encoded)
+                .toList();
+        if (rewind == null
+                && chain.tip() != null
+                && blocks.getLast().standing() == Standing.UNSERVED
+                && (query.rewind() || rewinds.isExpected(known.getFirst(), chain))) {
+            return new Accepted(known, rewinds.accept(unserved, query, chain));
+        }
+        place(blocks, placement, chain);
+        return new Accepted(known, null);
+    }
+
+    private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
         for (Prepared block : blocks) {
@@ -105,7 +142,6 @@ final class Intake {
                     ? PostRefusals.roomUnknown()
                     : PostRefusals.of(refusal.verdict(), refusal.block(), registrar.lastKnown());
         }
-        return blocks.stream().map(Prepared::info).toList();
     }
 
     @Nullable
@@ -263,7 +299,7 @@ final class Intake {
         }
     }
 
-    private static boolean accepts(Verdict verdict) {
+    static boolean accepts(Verdict verdict) {
         return verdict == Verdict.REGISTERED || verdict == Verdict.KNOWN;
     }
 }

@@ -48,6 +48,10 @@ final class OldBlocks implements AutoCloseable {
             long sizeBytes,
             Hash digest,
             @Nullable Boolean abandoned) {
+        static Stored of(BlockInfo block, boolean abandoned) {
+            return new Stored(block.header(), block.sizeBytes(), block.digest(), abandoned);
+        }
+
         BlockInfo info() {
             return new BlockInfo(header, sizeBytes, digest);
         }
@@ -165,10 +169,6 @@ final class OldBlocks implements AutoCloseable {
             return Optional.empty();
         }
         return Optional.ofNullable(new ArchivedLog(archive, chain).find(hash))
-                .map(entry -> new Stored(
-                        entry.block().header(),
-                        entry.block().sizeBytes(),
-                        entry.block().digest(),
-                        entry.abandoned()));
+                .map(entry -> Stored.of(entry.block(), entry.abandoned()));
     }
 }

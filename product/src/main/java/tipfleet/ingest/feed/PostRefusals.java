@@ -3,6 +3,9 @@ package tipfleet.ingest.feed;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.RewindRequest;
+import tipfleet.protocol.chain.RewindRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.runtime.net.ApiException;
 
@@ -13,6 +16,26 @@ final class PostRefusals {
     static ApiException roomUnknown() {
         return new ApiException(
                 503, "replicas_away", "no replica has said how much room it has for staged blocks; retry");
+    }
+
+    static ApiException rewinding() {
+        return new ApiException(
+                503,
+                "rewinding",
+                "the fleet is rewinding, and takes no new block until it serves the new branch; retry");
+    }
+
+    static ApiException needsOperator(Chain chain, BlockInfo end, PostTerms terms, RewindRequest request) {
+        return new ApiException(
+                409,
+                "fork_too_deep",
+                "the branch from block %s to %s %s, so it needs an operator: tipfleet rewind --to %s%s"
+                        .formatted(
+                                request.base(),
+                                end,
+                                RewindRules.objection(chain, end, terms, request),
+                                request.base().hash(),
+                                RewindRules.passedFinalized(chain, request.base()) == null ? "" : " --past-finalized"));
     }
 
     static ApiException oneCopy() {

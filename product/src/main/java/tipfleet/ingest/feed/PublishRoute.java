@@ -5,13 +5,11 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import tipfleet.ingest.feed.Arrivals.Arrival;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.PostTerms;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -60,38 +58,40 @@ final class PublishRoute implements ApiServer.Handler {
     @Override
     public void handle(ApiCall call) throws IOException, InterruptedException {
         PostQuery query = PostQuery.of(call);
-        BlockInfo block = counted(call, query.placement());
-        Receipt.Status status = query.awaitTip() ? fates.await(block, FeedClient.TIP_WAIT) : fates.now(block);
+        Intake.Accepted accepted = counted(call, query);
+        BlockInfo block = accepted.line().getLast();
+        Receipt.Status status = query.awaitTip()
+                ? fates.await(block, FeedClient.TIP_WAIT)
+                : accepted.deep() != null ? accepted.deep() : fates.now(block);
         call.respondJson(202, new Receipt(block.height(), block.hash(), status, intake.storedForMicros(block)));
     }
 
-    private BlockInfo counted(ApiCall call, PostTerms placement) throws IOException, InterruptedException {
+    private Intake.Accepted counted(ApiCall call, PostQuery query) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         try (Arrival arrival = registrar.postBegins()) {
-            List<BlockInfo> line = accept(call, placement, arrival);
+            Intake.Accepted accepted = accept(call, query, arrival);
             arrival.judged();
-            BlockInfo block = line.getLast();
-            boolean copied = copies.await(line);
-            registrar.postAnswered(block, copied);
+            boolean copied = accepted.deep() != null || copies.await(accepted.line());
+            registrar.postAnswered(accepted.line().getLast(), copied);
             if (!copied) {
                 throw PostRefusals.oneCopy();
             }
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();
-            return block;
+            return accepted;
         } catch (ApiException e) {
             outcomes.labelValues(e.code()).inc();
             throw e;
         }
     }
 
-    private List<BlockInfo> accept(ApiCall call, PostTerms placement, Arrival arrival)
+    private Intake.Accepted accept(ApiCall call, PostQuery query, Arrival arrival)
             throws IOException, InterruptedException {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
         try (InputStream body = budget.admit(call.body(), declaredBytes, form.weight)) {
-            return intake.accept(reader.read(form, body, declaredBytes), placement, arrival);
+            return intake.accept(reader.read(form, body, declaredBytes), query, arrival);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
         }

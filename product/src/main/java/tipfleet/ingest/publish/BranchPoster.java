@@ -31,15 +31,18 @@ public final class BranchPoster {
         try {
             return piece.post(last.forAncestors().onlyAfter(after));
         } catch (RefusedException e) {
-            if (!last.staged() && e.isDetached()) {
-                // A staged block says nothing of the ledger, so the fleet must hear that this branch was to be the
-                // head.
-                return piece.post(PostTerms.PLAIN
-                        .onlyAfter(after)
-                        .with(last.forAncestors().finality()));
-            } else if (last.staged() || !e.code().equals("too_many_staged")) {
-                throw e;
-            }
+            return addRefused(piece, e);
+        }
+    }
+
+    /** Goes on with a piece that could not be staged. */
+    Receipt addRefused(Piece piece, RefusedException e) throws IOException, InterruptedException {
+        if (!last.staged() && e.isDetached()) {
+            // A staged block says nothing of the ledger, so the fleet must hear that this branch was to be the head.
+            return piece.post(
+                    PostTerms.PLAIN.onlyAfter(after).with(last.forAncestors().finality()));
+        } else if (last.staged() || !e.code().equals("too_many_staged")) {
+            throw e;
         }
         Receipt head =
                 piece.post(new PostTerms(false, after, last.forAncestors().finality()));

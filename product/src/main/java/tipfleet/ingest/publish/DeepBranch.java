@@ -1,5 +1,6 @@
 package tipfleet.ingest.publish;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BinaryBlock;
+import tipfleet.storage.blockjson.BlockJson;
 
 /**
  * Sends a branch that forks below the final height, parents first. The feeds keep it in the archive, and nothing changes for clients
@@ -41,7 +43,7 @@ public final class DeepBranch {
                 continue;
             }
             for (Block block : piece) {
-                client.post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, staged);
+                post(block, staged);
             }
         }
     }
@@ -53,6 +55,34 @@ public final class DeepBranch {
      */
     public Receipt finish(Block last, Finality marks, boolean current) throws IOException, InterruptedException {
         PostTerms terms = new PostTerms(false, replaced, marks, current, headOrder, false);
-        return client.post(BinaryBlock.toBytes(last), BinaryBlock.MEDIA_TYPE, new PostQuery(terms, false, true));
+        while (true) {
+            try {
+                return post(last, new PostQuery(terms, false, true));
+            } catch (RefusedException e) {
+                // A new generation gives the same head a new order.
+                LedgerView now = current || !e.code().equals("head_moved") ? null : client.ledger();
+                if (now == null
+                        || now.head() == null
+                        || !now.head().hash().equals(replaced)
+                        || Objects.equals(now.headOrder(), terms.afterOrder())) {
+                    throw e;
+                }
+                terms = terms.onlyAfterOrder(now.headOrder());
+            }
+        }
+    }
+
+    /** A block that is too large in the binary form may still fit as JSON. */
+    private Receipt post(Block block, PostQuery query) throws IOException, InterruptedException {
+        try {
+            return client.post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, query);
+        } catch (RefusedException e) {
+            if (!e.code().equals("too_large")) {
+                throw e;
+            }
+        }
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        BlockJson.write(block, json);
+        return client.publishJson(json.toByteArray(), query);
     }
 }

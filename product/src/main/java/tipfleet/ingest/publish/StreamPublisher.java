@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.RewindRules;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
@@ -33,6 +34,7 @@ import tipfleet.storage.blockjson.BlockJson;
  * back until it is known whether it is the last, unless the stream says. A branch that is too long to stage ends when it has become the head.
  *
  * <p>A spent rival of a head that the stream has passed begins a branch too, which is a return if it ends on a spent block.
+ * A block that is refused as too deep begins a {@link DeepStream}.
  */
 public final class StreamPublisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StreamPublisher.class);
@@ -62,6 +64,8 @@ public final class StreamPublisher implements AutoCloseable {
     private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private final Set<Hash> refused = new HashSet<>();
     private @Nullable Held held;
+    private @Nullable DeepStream deep;
+    private @Nullable Hash lastAbandoned;
     private boolean hasMovedHead;
     private boolean endsStaged;
     private byte[] lastJson = new byte[0];
@@ -79,8 +83,16 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     public void publish(BlockJson.Exported next) throws IOException, InterruptedException {
+        if (deep != null && !deep.isExtendedBy(next.block())) {
+            finishBranch();
+            deep = null;
+        }
         endsStaged = stageOnly || Boolean.FALSE.equals(next.head());
         take(next.block(), next.stateFrom());
+        long longestLead = Boolean.TRUE.equals(next.head()) ? 0 : RewindRules.MAX_UNATTENDED_DEPTH;
+        if (deep != null && !endsStaged && deep.lead() > longestLead) {
+            finishBranch();
+        }
         Held last = held;
         if (last == null) {
             return;
@@ -106,13 +118,13 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** The blocks of a request that is refused are left to go one by one, which finds the one at fault. */
     private int publishTogether(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
-        List<Block> line = refused.remove(ready.getFirst().block().hash()) || held != null || stageOnly
+        List<Block> line = refused.remove(ready.getFirst().block().hash()) || holdsBlockBack() || stageOnly
                 ? List.of()
                 : smallLine(ready);
         if (line.size() < 2) {
             return 0;
         }
-        LedgerView ledger = client.ledger();
+        LedgerView ledger = ledgerAfterRewind();
         BlockHeader head = ledger.head();
         Optional<byte[]> packed = BranchBody.pack(line);
         if (head == null
@@ -171,6 +183,11 @@ public final class StreamPublisher implements AutoCloseable {
     /** Holds the block back, unless it cannot become the head. */
     private void take(Block block, long stateFrom) throws IOException, InterruptedException {
         toLastJson(block);
+        if (deep != null) {
+            pass(block.hash());
+            deep.add(block);
+            return;
+        }
         Held parent = held;
         if (parent != null && parent.header().hash().equals(block.parent())) {
             stageHeld(parent);
@@ -186,13 +203,17 @@ public final class StreamPublisher implements AutoCloseable {
         }
         finishBranch();
         pass(block.parent());
-        LedgerView ledger = client.ledger();
+        LedgerView ledger = ledgerAfterRewind();
         kept.noteServed(ledger);
         Finality marks = new Finality(null, null, stateFrom);
         if (stageOnly || !canBecomeHead(block.header(), ledger)) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
-            Receipt receipt =
-                    new BranchPoster(terms.with(marks)).add(placement -> post(block.header(), lastJson, placement));
+            Receipt receipt = stageUnlessDeep(block.header(), terms.with(marks), ledger);
+            if (receipt == null) {
+                deep = new DeepStream(client, ledger, block, marks, receipts);
+                return;
+            }
+            lastAbandoned = receipt.status() == Receipt.Status.ABANDONED ? block.hash() : null;
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);
                 return;
@@ -200,6 +221,29 @@ public final class StreamPublisher implements AutoCloseable {
             ledger = client.ledger();
         }
         hold(block.header(), new Branch(new BranchPoster(replacing(ledger).with(marks)), ledger));
+    }
+
+    /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
+    private @Nullable Receipt stageUnlessDeep(BlockHeader block, PostTerms terms, LedgerView ledger)
+            throws IOException, InterruptedException {
+        boolean mayRewind = !stageOnly && ledger.headOrder() != null;
+        BranchPoster.Piece piece = placement -> post(block, lastJson, placement);
+        try {
+            return piece.post(terms.forAncestors());
+        } catch (RefusedException e) {
+            boolean isDeep = e.code().equals("fork_too_deep")
+                    || (e.isDetached() && block.parent().equals(lastAbandoned));
+            return mayRewind && isDeep ? null : new BranchPoster(terms).addRefused(piece, e);
+        }
+    }
+
+    private LedgerView ledgerAfterRewind() throws IOException, InterruptedException {
+        LedgerView ledger = client.ledger();
+        if (!ledger.rewinding()) {
+            return ledger;
+        }
+        client.awaitRewind();
+        return client.ledger();
     }
 
     private void hold(BlockHeader block, Branch branch) {
@@ -223,17 +267,26 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     public boolean holdsBlockBack() {
-        return held != null;
+        return held != null || deep != null;
     }
 
     /** Whether a block is held back whose branch is higher than the head that it replaces. */
     public boolean hasOutgrownHead() {
         BlockHeader replaced = held == null ? null : held.branch().seen().head();
-        return held != null && replaced != null && held.header().height() > replaced.height();
+        return deep != null
+                ? deep.lead() > 0
+                : held != null && replaced != null && held.header().height() > replaced.height();
     }
 
     /** Posts the block that is held back, if there is one, as the last of its branch. */
     public void finishBranch() throws IOException, InterruptedException {
+        if (deep != null && endsStaged) {
+            deep.stage();
+        } else if (deep != null) {
+            deep.finish();
+            deep = null;
+            hasMovedHead = true;
+        }
         Held last = held;
         if (last != null) {
             LedgerView seen = last.branch().seen();
@@ -248,6 +301,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** Waits until the last block that was published, or a newer one, is the tip. */
     public Receipt awaitTip() throws IOException, InterruptedException {
+        client.awaitRewind();
         return client.publishInEitherForm(lastJson, new PostQuery(PostTerms.STAGED, true));
     }
 

@@ -429,6 +429,12 @@ public record Chain(
         return marked != null && !branch(forkPoint(block)).contains(marked);
     }
 
+    /** Whether a new block could become the head with no rewind. */
+    public boolean canAttach(BlockInfo block) {
+        Hash below = forkPoint(block);
+        return (find(below) != null || (root != null && root.hash().equals(below))) && !replacesFinalized(block);
+    }
+
     public boolean isHead(Hash hash) {
         Registered head = head();
         return head != null && head.hash().equals(hash);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.ImportedPast;
+import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.FleetId;
@@ -63,6 +64,11 @@ public final class AdminClient {
     /** Says that the archive has that past. It may be repeated. */
     public void imported(ImportedPast past) throws IOException, InterruptedException {
         firstAnswer(node -> api.post(node.resolve("/v1/imported"), past, ImportedPast.class, CHANGE_TIMEOUT));
+    }
+
+    /** Returns once the permit is in the coordinator's log. */
+    public void permitRewind(RewindPermit permit) throws IOException, InterruptedException {
+        firstAnswer(node -> api.post(node.resolve("/v1/rewind"), permit, RewindPermit.class, CHANGE_TIMEOUT));
     }
 
     /** Gives a seat to the node at a new address. The node that hears it tells the others. */

@@ -22,6 +22,7 @@ final class ArchiveFetcher {
     /** Peers go first, because the archive may be slow or away. It is also the pause between tries. */
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
+    private static final Duration RETRY = Duration.ofMillis(500);
     private static final int AT_ONCE = 4;
     /** That a new block has been pushed says nothing of whether peers have one that is further below it than this. */
     private static final int NEAR_HEIGHTS = 16;
@@ -39,6 +40,7 @@ final class ArchiveFetcher {
 
     private final Source archive;
     private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
+    private final Map<BlockInfo, Long> triedNanos = new HashMap<>();
     private final Set<BlockInfo> running = new HashSet<>();
     private final SequencedSet<BlockInfo> lost = new LinkedHashSet<>();
     private long suppliedNanos;
@@ -71,6 +73,16 @@ final class ArchiveFetcher {
             long waited = now - waitingSinceNanos.computeIfAbsent(block, _ -> now);
             boolean overdue = archiveSupplies || waited >= PATIENCE.toNanos();
             if (peersAreSilent && overdue && running.size() < AT_ONCE && !running.contains(block)) {
+                fetch(block);
+            }
+        }
+    }
+
+    /** For those of the wanted blocks that a rewind has brought. They begin in the archive, so peers get no head start. */
+    void wantAtOnce(List<BlockInfo> wanted, long now) {
+        triedNanos.values().removeIf(tried -> now - tried >= RETRY.toNanos());
+        for (BlockInfo block : wanted) {
+            if (running.size() < AT_ONCE && !running.contains(block) && triedNanos.putIfAbsent(block, now) == null) {
                 fetch(block);
             }
         }

@@ -129,9 +129,12 @@ final class BlockImports {
                 block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
         archiveFetcher.want(
                 missing.stream()
-                        .filter(block -> served.contains(block) || !live.contains(block))
+                        .filter(block -> served.contains(block) || !live.contains(block) || planned.isCrossing())
                         .toList(),
                 clock.getAsLong());
+        if (planned.isCrossing()) {
+            archiveFetcher.wantAtOnce(missing.stream().filter(live::contains).toList(), clock.getAsLong());
+        }
         store.upkeep().served(served);
     }
 

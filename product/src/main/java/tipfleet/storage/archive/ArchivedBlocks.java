@@ -158,6 +158,15 @@ public final class ArchivedBlocks {
                 .toList();
     }
 
+    /** Downloads one of those files to {@code scratch}, to learn its header. */
+    public BlockInfo describe(Hash hash, Version version, Path scratch, Duration timeout) throws IOException {
+        String key = ArchiveKeys.block(hash, version.digest()) + suffix;
+        if (!archive.download(key, scratch, Deadline.forTransfer(version.sizeBytes(), timeout))) {
+            throw new ArchiveAwayException("the archive lacks " + key);
+        }
+        return BlockFile.describe(scratch, hash, version.digest());
+    }
+
     public String key(BlockInfo block) {
         return pending
                 ? ArchiveKeys.PENDING + block.hash() + "." + block.digest()

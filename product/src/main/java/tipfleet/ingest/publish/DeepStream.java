@@ -1,0 +1,62 @@
+package tipfleet.ingest.publish;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.storage.blockfile.BinaryBlock;
+
+/** A {@link DeepBranch} whose blocks come one by one. It gathers small ones, and holds the newest back. Belongs to one thread. */
+final class DeepStream {
+    private final DeepBranch branch;
+    private final long headHeight;
+    private final Finality marks;
+    private final Consumer<Receipt> receipts;
+    private final List<Block> unsent = new ArrayList<>();
+    private BlockHeader newest;
+
+    DeepStream(FeedClient client, LedgerView seen, Block first, Finality marks, Consumer<Receipt> receipts) {
+        branch = new DeepBranch(client, seen);
+        headHeight = Objects.requireNonNull(seen.head()).height();
+        this.marks = marks;
+        this.receipts = receipts;
+        unsent.add(first);
+        newest = first.header();
+    }
+
+    boolean isExtendedBy(Block block) {
+        return newest.hash().equals(block.parent());
+    }
+
+    void add(Block child) throws IOException, InterruptedException {
+        if (unsent.size() == BranchBody.MAX_BLOCKS
+                || unsent.stream().mapToLong(BinaryBlock::size).sum() > BranchBody.MAX_PACKED_BYTES / 2) {
+            stage();
+        }
+        unsent.add(child);
+        newest = child.header();
+    }
+
+    /** How far it has got above the head that it replaces. */
+    long lead() {
+        return newest.height() - headHeight;
+    }
+
+    /** Sends what is held back, and starts no rewind. */
+    void stage() throws IOException, InterruptedException {
+        branch.add(unsent);
+        unsent.forEach(
+                block -> receipts.accept(new Receipt(block.height(), block.hash(), Receipt.Status.STAGED, null)));
+        unsent.clear();
+    }
+
+    void finish() throws IOException, InterruptedException {
+        Block last = unsent.removeLast();
+        stage();
+        receipts.accept(branch.finish(last, marks, false));
+    }
+}
