@@ -1,5 +1,9 @@
 package tipfleet.lab.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import tipfleet.protocol.chain.BlockInfo;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +19,9 @@ final class ArchiveModel {
     private int recordedEntries;
 
     final Map<Hash, RewindPlan> plans = new HashMap<>();
+
+ /** The blocks that have been read back for a rewind. */
+ final Set<BlockInfo> readBack = new HashSet<>();
 
     /** The longest that a write takes. */
     double slowestMillis = 8;

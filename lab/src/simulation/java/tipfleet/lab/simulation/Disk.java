@@ -10,7 +10,7 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.replica.StoreContents;
 
-/** A replica's store: block files over a base that only grows, and an archive of abandoned blocks. */
+/** A replica's store: block files over a base, and an archive of abandoned blocks. */
 final class Disk {
     /** Written, and lost by a power cut. */
     final Set<BlockInfo> unsynced = new LinkedHashSet<>();
@@ -19,7 +19,8 @@ final class Disk {
     final Set<BlockInfo> base = new HashSet<>();
     final Set<BlockInfo> archive = new HashSet<>();
     final List<BlockInfo> owed = new ArrayList<>();
-    long applied;
+    private final List<Settled> entries = new ArrayList<>();
+long applied;
     StampedChain newestHeard = StampedChain.EMPTY;
 
     StoreContents contents(List<Settled> unapplied) {
@@ -37,8 +38,19 @@ final class Disk {
         } else {
             owed.add(entry.block());
         }
-        applied++;
-    }
+        entries.add(entry);
+ applied++; }
+
+ /** Keeps the files of the later entries. */
+ void rewindTo(long count) {
+ for (; applied > count; applied--) {
+ BlockInfo block = entries.removeLast().block();
+ owed.remove(block);
+ if (base.remove(block)) {
+ archive.add(block);
+ }
+ }
+ }
 
     void erase(Set<BlockInfo> blocks) {
         files.removeAll(blocks);
@@ -64,7 +76,8 @@ final class Disk {
         copy.base.addAll(base);
         copy.archive.addAll(archive);
         copy.owed.addAll(owed);
-        copy.applied = applied;
+        copy.entries.addAll(entries);
+copy.applied = applied;
         copy.newestHeard = newestHeard;
         return copy;
     }

@@ -130,7 +130,7 @@ final class Promises {
     /** Only a replica that has not heard that the block was served may drop it, and then only a spare copy. */
     void discarded(String replica, Disk disk, BlockInfo block, Chain heard) {
         copies.getOrDefault(block, new HashSet<>()).remove(new Copy(replica, disk));
-        if (served.contains(block)) {
+        if (served.contains(block) && !world.archive.readBack.contains(block)) {
             long firstEpoch = uses.values().stream()
                     .filter(use -> world.ledger.descends(use.tip.block(), block))
                     .mapToLong(use -> use.tip.epoch())
@@ -152,7 +152,14 @@ final class Promises {
         }
     }
 
-    /** When the block, or one made after it, was first answered from. */
+    /** An export or a stream finds a block only through the log or the tree. */
+ void everyServedBlockIsListed() {
+ Set<BlockInfo> listed = world.raft.chain().served();
+ world.raft.settledLog.forEach(entry -> listed.add(entry.block()));
+ served.forEach(block -> require(listed.contains(block), "P5 listed", "the chain has forgotten %s", block));
+ }
+
+ /** When the block, or one made after it, was first answered from. */
     long firstServed(BlockInfo block) {
         return uses.values().stream()
                 .filter(use -> use.tip.block().hash().compareTo(block.hash()) >= 0)

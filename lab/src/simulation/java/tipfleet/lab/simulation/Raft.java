@@ -1,5 +1,7 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.chain.LogPage;
+
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.ReplicaState;
@@ -69,11 +71,10 @@ abstract class Raft {
         return state.isStarted();
     }
 
-    /** Brings the settled log into line with the state, which after a restore may have less. */
+    /** Brings the settled log into line with the state, which after a restore or a rewind may have less. */
     void followSettled() {
         Chain chain = state.chain();
-        settledLog
-                .subList((int) Math.min(chain.settledCount(), settledLog.size()), settledLog.size())
+        settledLog.subList((int) Math.min(LogPage.firstRemembered(chain), settledLog.size()), settledLog.size())
                 .clear();
         chain.recentSettled().stream()
                 .filter(entry -> entry.sequence() == settledLog.size())

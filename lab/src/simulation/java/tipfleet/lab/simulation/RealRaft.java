@@ -150,7 +150,7 @@ final class RealRaft extends Raft {
      * would seldom catch a breach, which may last only milliseconds.
      */
     void mayBePolled(String node, PollAnswer answer) {
-        if (answer != null) {
+        if (answer != null && !answer.tip().isRewinding()) {
             long epoch = answer.tip().epoch();
             long before = namedAndServed.getOrDefault(node, 0L);
             require(epoch >= before, "P2 polls", "%s names epoch %d after epoch %d", node, epoch, before);

@@ -1,5 +1,8 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.Rewound;
+
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
@@ -32,7 +35,12 @@ final class SimulatedImporter {
     }
 
     void chainChanged(Chain newChain) {
-        chain = newChain;
+        Chain last = chain.version() > 0 ? chain : disk.newestHeard.chain();
+ if (!newChain.rewinds().equals(last.rewinds())) {
+ disk.rewindTo(GenerationStart.sharedAmongFirst(disk.applied, last, newChain));
+ unapplied = List.of();
+ }
+ chain = newChain;
         host.after(100_000, this::plan);
     }
 
@@ -73,8 +81,7 @@ final class SimulatedImporter {
                 .mapToLong(peer -> peer.disk.applied)
                 .max()
                 .orElse(0);
-        if (applied > known) {
-            unapplied = new ArrayList<>(world.raft.settledLog.subList(0, (int) applied));
+        if (applied > known && chain.rewinds().equals(world.raft.chain().rewinds())) { unapplied = new ArrayList<>(world.raft.settledLog.subList(0, (int) Math.min(applied, world.raft.settledLog.size())));
         }
         if (!readingLog) {
             readingLog = true;
@@ -120,9 +127,11 @@ final class SimulatedImporter {
             return;
         }
         merging = true;
-        host.after(stored ? host.scheduler.millis(1, 200) : SECOND, () -> {
+ List<Rewound> rewinds = chain.rewinds();
+        host.after(stored || chain.wasGivenUp(entry.sequence()) ? host.scheduler.millis(1, 200) : SECOND, () -> {
             merging = false;
-            if (disk.files.contains(entry.block()) || !world.canBeFetched(entry.block())) {
+            boolean needless = chain.wasGivenUp(entry.sequence()) || !world.canBeFetched(entry.block());
+ if (rewinds.equals(chain.rewinds()) && (disk.files.contains(entry.block()) || needless)) {
                 disk.apply(entry);
             }
             plan();

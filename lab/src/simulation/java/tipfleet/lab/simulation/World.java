@@ -116,7 +116,8 @@ final class World {
     /** Running replicas have what they stored. */
     boolean canBeFetched(BlockInfo block) {
         return (feedOutages == 0 && isKeptOutsideReplicas(block))
-                || twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
+                || (!archive.isAway() && archive.readBack.contains(block))
+|| twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
                 || replicas.stream().anyMatch(replica -> replica.isRunning() && replica.disk.hasDurably(block));
     }
 
@@ -200,7 +201,7 @@ final class World {
         Chain chain = raft.chain();
         return ledger.isRegistered()
                 && chain.tip() != null
-                && chain.provisional() == null
+                && chain.provisional() == null && chain.rewind() == null
                 && raft.isStarted()
                 && chain.successors().isEmpty();
     }
