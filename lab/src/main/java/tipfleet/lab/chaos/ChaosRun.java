@@ -126,7 +126,8 @@ public final class ChaosRun {
 
     private Publisher startLedger(RecordWriter record) {
         var feed = new FeedDestination(testbed.api(), testbed.fleet().feedUrls());
-        return Publisher.start(settings.ledger(), feed, Publisher.ENDLESS, new PublishLog(_ -> {}, record));
+        return Publisher.start(
+                settings.ledger(), feed, Publisher.ENDLESS, new RewindLog(new PublishLog(_ -> {}, record), log));
     }
 
     private LoadSettings load(List<URI> fronts) {

@@ -130,7 +130,7 @@ final class Injector {
                 Tasks.together(nodes, node -> undos.add(testbed.volumes().fill(node.data())));
                 yield () -> Tasks.together(undos, Undo::run);
             }
-            case CLOCK_STEP, CRASH -> throw new IllegalArgumentException(step.kind() + " is not made here");
+            case CLOCK_STEP, CRASH, REWIND -> throw new IllegalArgumentException(step.kind() + " is not made here");
         };
     }
 

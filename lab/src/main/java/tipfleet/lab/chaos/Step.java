@@ -44,7 +44,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
         if (kind == FaultKind.PAUSE && targets.equals(List.of(LEDGER)) && words.group(4) == null) {
             return new Step(offset, kind, targets, Duration.ZERO, Duration.ZERO);
         }
-        require(kind != FaultKind.CRASH, kind + " can be recorded, but not made");
+        require(kind != FaultKind.CRASH && kind != FaultKind.REWIND, kind + " can be recorded, but not made");
         require(words.group(4) != null, "say how long the fault lasts, as in 'for 5s'");
         boolean needsAmount = kind == FaultKind.DELAY || kind == FaultKind.CLOCK_STEP;
         require(needsAmount == (words.group(6) != null), "delay and clock-step, and only they, take 'by AMOUNT'");

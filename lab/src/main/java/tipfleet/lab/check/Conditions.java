@@ -154,6 +154,7 @@ final class Conditions {
                 faulty(NodeRole.ARCHIVE, moment) && impaired(NodeRole.COORDINATOR, moment, _ -> true) > 0;
         return quorumInDoubt(moment)
                 || tipCouldBeLost
+                || rewinding(moment)
                 || sound == 0
                 || sound * 2 < log.replicas() - removedReplicas(moment);
     }
@@ -179,7 +180,12 @@ final class Conditions {
 
     private boolean fleetCannotAnswer(long moment) {
         return quorumInDoubt(moment)
+                || rewinding(moment)
                 || impaired(NodeRole.REPLICA, moment, one -> one.kind() != FaultKind.STALL) >= log.replicas();
+    }
+
+    private boolean rewinding(long moment) {
+        return active(moment).anyMatch(fault -> fault.kind() == FaultKind.REWIND);
     }
 
     private boolean quorumInDoubt(long moment) {

@@ -53,6 +53,12 @@ final class ChaosCommand implements Callable<Integer> {
             description = "The ledger moves tokens, and the load also asks for transfers, logs, assets and counts.")
     private boolean tokens;
 
+    @Option(
+            names = "--deep-forks",
+            description =
+                    "Every 140 heights, the ledger replaces 17, 40, 400 or 1,000 blocks in turn, so the fleet must rewind.")
+    private boolean deepForks;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the schedule, the ledger and the load.")
     private long seed = 1;
 
@@ -170,7 +176,8 @@ final class ChaosCommand implements Callable<Integer> {
                     fleet,
                     LedgerSettings.of(seed, blockBytes, blockInterval)
                             .withForkPercent(FORK_PERCENT)
-                            .withTokens(tokens),
+                            .withTokens(tokens)
+                            .withDeepForks(deepForks),
                     powerLoss ? schedule.withPowerLoss() : schedule,
                     duration,
                     rate,

@@ -35,6 +35,8 @@ public enum FaultKind {
     FULL_DISK,
     /** No read or write of its disk returns. */
     HUNG_DISK,
+    /** The ledger has had a deep fork, and the fleet may refuse while it rewinds. */
+    REWIND,
     /** Its wall clock jumps. That impairs nothing, and lasts until the clock is known to be right, whatever is healed. */
     CLOCK_STEP;
 

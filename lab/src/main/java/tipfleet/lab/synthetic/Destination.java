@@ -28,6 +28,9 @@ public interface Destination {
     /** Says which post will follow those that were announced before, so that it can be sent ahead. */
     default void expect(Block block, PostTerms placement) {}
 
+    /** Returns once the fleet has begun to rewind to that branch. */
+    void postDeep(List<Block> branch) throws IOException, InterruptedException;
+
     /** Returns once the feed has accepted the block, with how long ago it stored the first copy. */
     Duration post(Block block, PostTerms placement) throws IOException, InterruptedException;
 }

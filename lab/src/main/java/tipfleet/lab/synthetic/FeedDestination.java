@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.PostsAhead;
 import tipfleet.ingest.publish.RefusedException;
+import tipfleet.lab.load.Progress;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
@@ -48,6 +51,13 @@ public final class FeedDestination implements Destination {
         } catch (RefusedException e) {
             throw new SetupException("cannot publish: " + e.getMessage(), e);
         }
+    }
+
+    @Override
+    public void postDeep(List<Block> branch) throws IOException, InterruptedException {
+        DeepBranch deep = new DeepBranch(feed, feed.ledger());
+        deep.add(branch.subList(0, branch.size() - 1));
+        deep.finish(branch.getLast(), Finality.NONE, true);
     }
 
     @Override

@@ -10,9 +10,17 @@ import java.time.Duration;
  * @param forkPercent the chance that a fork comes in place of the next block
  * @param pastBlocks how many blocks of a {@link ComputedPast} lie below the first generated one
  * @param tokens whether some payments also move a {@link TokenMove token}
+ * @param deepForks whether some forks replace up to 1,000 blocks, so that the fleet must rewind
  */
 public record LedgerSettings(
-        long seed, int blockBytes, Duration interval, int forkPercent, int accounts, int pastBlocks, boolean tokens) {
+        long seed,
+        int blockBytes,
+        Duration interval,
+        int forkPercent,
+        int accounts,
+        int pastBlocks,
+        boolean tokens,
+        boolean deepForks) {
     public static final int DEFAULT_FORK_PERCENT = 5;
 
     static final int MAX_BLOCK_BYTES = 100_000_000;
@@ -40,19 +48,19 @@ public record LedgerSettings(
     public static LedgerSettings of(long seed, long blockBytes, Duration interval) {
         requireRange("the block size in bytes", blockBytes, 1, MAX_BLOCK_BYTES);
         int accounts = Math.clamp(2 * blockBytes, MIN_ACCOUNTS, CUSTOMER_ACCOUNTS);
-        return new LedgerSettings(seed, (int) blockBytes, interval, DEFAULT_FORK_PERCENT, accounts, 0, false);
+        return new LedgerSettings(seed, (int) blockBytes, interval, DEFAULT_FORK_PERCENT, accounts, 0, false, false);
     }
 
     public LedgerSettings withForkPercent(int percent) {
-        return new LedgerSettings(seed, blockBytes, interval, percent, accounts, pastBlocks, tokens);
+        return new LedgerSettings(seed, blockBytes, interval, percent, accounts, pastBlocks, tokens, deepForks);
     }
 
     public LedgerSettings withAccounts(int count) {
-        return new LedgerSettings(seed, blockBytes, interval, forkPercent, count, pastBlocks, tokens);
+        return new LedgerSettings(seed, blockBytes, interval, forkPercent, count, pastBlocks, tokens, deepForks);
     }
 
     public LedgerSettings withPastBlocks(int count) {
-        return new LedgerSettings(seed, blockBytes, interval, forkPercent, accounts, count, tokens);
+        return new LedgerSettings(seed, blockBytes, interval, forkPercent, accounts, count, tokens, deepForks);
     }
 
     /** The height of the block with that sequence, which is at most 0. */
@@ -61,7 +69,11 @@ public record LedgerSettings(
     }
 
     public LedgerSettings withTokens(boolean moved) {
-        return new LedgerSettings(seed, blockBytes, interval, forkPercent, accounts, pastBlocks, moved);
+        return new LedgerSettings(seed, blockBytes, interval, forkPercent, accounts, pastBlocks, moved, deepForks);
+    }
+
+    public LedgerSettings withDeepForks(boolean deep) {
+        return new LedgerSettings(seed, blockBytes, interval, forkPercent, accounts, pastBlocks, tokens, deep);
     }
 
     public int meanPayments() {

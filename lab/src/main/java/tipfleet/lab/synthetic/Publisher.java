@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +46,11 @@ public final class Publisher implements AutoCloseable {
          * @param stored how long ago the block got its first durable copy
          */
         default void accepted(SyntheticBlock block, Duration posting, Duration stored) {}
+
+        /** A deep fork is about to be posted. Returns what to run once the fleet serves it. */
+        default Runnable rewinding() {
+            return () -> {};
+        }
     }
 
     private final LedgerSettings settings;
@@ -179,7 +185,11 @@ public final class Publisher implements AutoCloseable {
             // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.
             long earliestNanos = System.nanoTime() - settings.interval().toNanos();
             dueNanos = Math.max(dueNanos + branch.getFirst().delay().toNanos(), earliestNanos);
-            postBranch(branch, spelledOut, dueNanos);
+            if (branch.size() > Branches.MAX_DIG) {
+                postDeep(branch, List.copyOf(spelledOut));
+            } else {
+                postBranch(branch, spelledOut, dueNanos);
+            }
         }
         while (!kept.headIsTip()) {
             tendUntil(System.nanoTime() + POLL.toNanos());
@@ -204,6 +214,40 @@ public final class Publisher implements AutoCloseable {
             }
             Offer next = offered.remove();
             kept.add(post(next.block(), next.spelledOut(), next.startNanos()));
+        }
+    }
+
+    /** Until the branch is served, a coordinator on old disks may forget the rewind. */
+    private void postDeep(List<SyntheticBlock> branch, List<Block> spelledOut) throws InterruptedException {
+        do {
+            tendUntil(System.nanoTime() + POLL.toNanos());
+        } while (!kept.headIsTip());
+        long startNanos = System.nanoTime();
+        Runnable rewound = listener.rewinding();
+        branch.forEach(listener::offering);
+        while (!crossTo(spelledOut)) {
+            Thread.sleep(POLL);
+        }
+        Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
+        LOG.info("The fleet has followed a fork of {} blocks in {} ms", branch.size() - 1, took.toMillis());
+        for (SyntheticBlock block : branch) {
+            listener.accepted(block, took, took);
+            kept.add(block);
+        }
+        rewound.run();
+    }
+
+    private boolean crossTo(List<Block> branch) throws InterruptedException {
+        Optional<BlockHeader> end = Optional.of(branch.getLast().header());
+        try {
+            Destination.Progress progress = feed.progress();
+            if (!progress.head().equals(end)) {
+                feed.postDeep(branch);
+            }
+            return progress.tip().equals(end);
+        } catch (IOException e) {
+            awaitFeed(e);
+            return false;
         }
     }
 

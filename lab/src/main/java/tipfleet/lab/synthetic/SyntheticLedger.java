@@ -1,6 +1,7 @@
 package tipfleet.lab.synthetic;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -21,7 +22,7 @@ public final class SyntheticLedger {
     private final LedgerSettings settings;
     private final Bank bank;
     private final PaymentMaker maker;
-    private final Branches branches = new Branches();
+    private final Branches branches;
     private @Nullable SyntheticBlock head;
     private int sequence;
     private int forkBlocksLeft;
@@ -30,6 +31,7 @@ public final class SyntheticLedger {
     public SyntheticLedger(LedgerSettings settings) {
         this.settings = settings;
         bank = new Bank(settings);
+        branches = new Branches(settings.deepForks());
         maker = new PaymentMaker(settings, bank);
     }
 
@@ -59,7 +61,11 @@ public final class SyntheticLedger {
         if (parent != null && forkBlocksLeft == 0) {
             long mean = settings.interval().toMillis();
             delay = Duration.ofMillis(mean + random.nextLong(-mean / 4, mean / 4 + 1));
-            if (random.nextInt(100) < settings.forkPercent()) {
+            Optional<Branches.Fork> deep =
+                    settings.deepForks() ? branches.deepFork(parent, settings.pastHeight(0)) : Optional.empty();
+            if (deep.isPresent()) {
+                parent = switchTo(deep.get());
+            } else if (random.nextInt(100) < settings.forkPercent()) {
                 parent = branches.drawFork(parent, random).map(this::switchTo).orElse(parent);
             }
         }

@@ -16,6 +16,7 @@ public record SyntheticName(LedgerSettings settings, int sequence) {
 
     private static final int FORK_BITS = 7;
     private static final int ACCOUNT_BITS = 29;
+    private static final long DEEP_FORKS = 1L << 62;
 
     /** The first word is a checksum of the other three plus the number of past blocks, and masks them. */
     public Hash hash() {
@@ -23,7 +24,8 @@ public record SyntheticName(LedgerSettings settings, int sequence) {
                 | settings.forkPercent();
         long place = settings.interval().toMillis() << Integer.SIZE
                 | Integer.toUnsignedLong(sequence)
-                | (settings.tokens() ? Long.MIN_VALUE : 0);
+                | (settings.tokens() ? Long.MIN_VALUE : 0)
+                | (settings.deepForks() ? DEEP_FORKS : 0);
         long sum = checksum(settings.seed(), shape, place) + settings.pastBlocks();
         return new Hash(sum, settings.seed() ^ Mix.of(sum, 1), shape ^ Mix.of(sum, 2), place ^ Mix.of(sum, 3));
     }
@@ -40,11 +42,12 @@ public record SyntheticName(LedgerSettings settings, int sequence) {
         var settings = new LedgerSettings(
                 seed,
                 (int) (shape >>> (ACCOUNT_BITS + FORK_BITS)),
-                Duration.ofMillis((place & Long.MAX_VALUE) >>> Integer.SIZE),
+                Duration.ofMillis((place & (DEEP_FORKS - 1)) >>> Integer.SIZE),
                 (int) (shape & ((1 << FORK_BITS) - 1)),
                 (int) ((shape >>> FORK_BITS) & ((1 << ACCOUNT_BITS) - 1)),
                 (int) pastBlocks,
-                place < 0);
+                place < 0,
+                (place & DEEP_FORKS) != 0);
         return Optional.of(new SyntheticName(settings, (int) place));
     }
 

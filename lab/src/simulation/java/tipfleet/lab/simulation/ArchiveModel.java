@@ -1,13 +1,12 @@
 package tipfleet.lab.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
-import tipfleet.protocol.chain.BlockInfo;
-
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.ledger.Hash;
 
@@ -20,8 +19,8 @@ final class ArchiveModel {
 
     final Map<Hash, RewindPlan> plans = new HashMap<>();
 
- /** The blocks that have been read back for a rewind. */
- final Set<BlockInfo> readBack = new HashSet<>();
+    /** The blocks that have been read back for a rewind. */
+    final Set<BlockInfo> readBack = new HashSet<>();
 
     /** The longest that a write takes. */
     double slowestMillis = 8;

@@ -20,7 +20,7 @@ final class Disk {
     final Set<BlockInfo> archive = new HashSet<>();
     final List<BlockInfo> owed = new ArrayList<>();
     private final List<Settled> entries = new ArrayList<>();
-long applied;
+    long applied;
     StampedChain newestHeard = StampedChain.EMPTY;
 
     StoreContents contents(List<Settled> unapplied) {
@@ -39,18 +39,19 @@ long applied;
             owed.add(entry.block());
         }
         entries.add(entry);
- applied++; }
+        applied++;
+    }
 
- /** Keeps the files of the later entries. */
- void rewindTo(long count) {
- for (; applied > count; applied--) {
- BlockInfo block = entries.removeLast().block();
- owed.remove(block);
- if (base.remove(block)) {
- archive.add(block);
- }
- }
- }
+    /** Keeps the files of the later entries. */
+    void rewindTo(long count) {
+        for (; applied > count; applied--) {
+            BlockInfo block = entries.removeLast().block();
+            owed.remove(block);
+            if (base.remove(block)) {
+                archive.add(block);
+            }
+        }
+    }
 
     void erase(Set<BlockInfo> blocks) {
         files.removeAll(blocks);
@@ -77,7 +78,7 @@ long applied;
         copy.archive.addAll(archive);
         copy.owed.addAll(owed);
         copy.entries.addAll(entries);
-copy.applied = applied;
+        copy.applied = applied;
         copy.newestHeard = newestHeard;
         return copy;
     }

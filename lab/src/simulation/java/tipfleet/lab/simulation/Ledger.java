@@ -97,24 +97,24 @@ final class Ledger {
     }
 
     /** Makes a line of blocks that is not posted, and of which only the last may ever be served. */
- List<BlockInfo> branch(BlockInfo base, int length) {
- List<BlockInfo> line = new ArrayList<>();
- while (line.size() < length) {
- line.add(mint(line.isEmpty() ? base : line.getLast(), line.size() < length - 1));
- }
- return line;
- }
+    List<BlockInfo> branch(BlockInfo base, int length) {
+        List<BlockInfo> line = new ArrayList<>();
+        while (line.size() < length) {
+            line.add(mint(line.isEmpty() ? base : line.getLast(), line.size() < length - 1));
+        }
+        return line;
+    }
 
- /** Later blocks build on this one. */
- void standOn(BlockInfo block) {
- head = block;
- }
+    /** Later blocks build on this one. */
+    void standOn(BlockInfo block) {
+        head = block;
+    }
 
- void send(FromFeed message) {
- send.accept(message);
- }
+    void send(FromFeed message) {
+        send.accept(message);
+    }
 
- /** From now on, each fork is posted as a whole branch. */
+    /** From now on, each fork is posted as a whole branch. */
     void stageForks() {
         stagesForks = true;
     }
@@ -189,12 +189,18 @@ final class Ledger {
         BlockHeader header = parent == null
                 ? new BlockHeader(100, hash, new Hash(0, 0, 0, 0), 0, 0)
                 : new BlockHeader(parent.height() + 1, hash, parent.hash(), 0, 0);
-        BlockInfo block = new BlockInfo(header, BLOCK_BYTES, hash); byHash.put(hash, block); madeAt.put(block, scheduler.now()); all.add(block); if (stage) { staged.add(block); }
- return block;
- }
+        BlockInfo block = new BlockInfo(header, BLOCK_BYTES, hash);
+        byHash.put(hash, block);
+        madeAt.put(block, scheduler.now());
+        all.add(block);
+        if (stage) {
+            staged.add(block);
+        }
+        return block;
+    }
 
- private BlockInfo make(BlockInfo parent, boolean stage) {
- head = mint(parent, stage);
+    private BlockInfo make(BlockInfo parent, boolean stage) {
+        head = mint(parent, stage);
         unregistered.add(head);
         if (unregistered.size() == 1) {
             register.run();

@@ -57,12 +57,22 @@ enum PlantedBug {
                     "protocol.chain.PostRules",
                     "? Verdict.HEAD_MOVED : Verdict.REGISTERED",
                     "? Verdict.REGISTERED : Verdict.REGISTERED")),
-    STEPS_OF_A_REWIND_ARE_SERVED("P2", RewindTrial.class,
- new Edit("protocol.log.ReplicatedState", "startIsHidden = chain.isCrossing();", ""),
- replica("ReplicaSession", "|| chain.isCrossing()", "|| chain.blocks().isEmpty()"), replica("ReplicaSession", "if (chain.isCrossing())", "if (false)")),
- LATE_REQUEST_REWINDS("P2", RewindTrial.class, new Edit("protocol.chain.RewindRules", "|| !namesHead(chain, terms)", ""), new Edit("protocol.chain.RewindRules", "&& secured.tip().equals(tip.block().hash())", "")),
- TIP_MOVES_AFTER_THE_READ_BACK("P5", RewindTrial.class, new Edit("protocol.chain.RewindRules", "&& secured.tip().equals(tip.block().hash())", "")),
- STEP_BACK_TO_THE_COMMON_ANCESTOR(
+    STEPS_OF_A_REWIND_ARE_SERVED(
+            "P2",
+            RewindTrial.class,
+            new Edit("protocol.log.ReplicatedState", "startIsHidden = chain.isCrossing();", ""),
+            replica("ReplicaSession", "|| chain.isCrossing()", "|| chain.blocks().isEmpty()"),
+            replica("ReplicaSession", "if (chain.isCrossing())", "if (false)")),
+    LATE_REQUEST_REWINDS(
+            "P2",
+            RewindTrial.class,
+            new Edit("protocol.chain.RewindRules", "|| !namesHead(chain, terms)", ""),
+            new Edit("protocol.chain.RewindRules", "&& secured.tip().equals(tip.block().hash())", "")),
+    TIP_MOVES_AFTER_THE_READ_BACK(
+            "P5",
+            RewindTrial.class,
+            new Edit("protocol.chain.RewindRules", "&& secured.tip().equals(tip.block().hash())", "")),
+    STEP_BACK_TO_THE_COMMON_ANCESTOR(
             "P2",
             new Edit(
                     "protocol.chain.Chain",

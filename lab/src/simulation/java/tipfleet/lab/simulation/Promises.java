@@ -153,13 +153,13 @@ final class Promises {
     }
 
     /** An export or a stream finds a block only through the log or the tree. */
- void everyServedBlockIsListed() {
- Set<BlockInfo> listed = world.raft.chain().served();
- world.raft.settledLog.forEach(entry -> listed.add(entry.block()));
- served.forEach(block -> require(listed.contains(block), "P5 listed", "the chain has forgotten %s", block));
- }
+    void everyServedBlockIsListed() {
+        Set<BlockInfo> listed = world.raft.chain().served();
+        world.raft.settledLog.forEach(entry -> listed.add(entry.block()));
+        served.forEach(block -> require(listed.contains(block), "P5 listed", "the chain has forgotten %s", block));
+    }
 
- /** When the block, or one made after it, was first answered from. */
+    /** When the block, or one made after it, was first answered from. */
     long firstServed(BlockInfo block) {
         return uses.values().stream()
                 .filter(use -> use.tip.block().hash().compareTo(block.hash()) >= 0)

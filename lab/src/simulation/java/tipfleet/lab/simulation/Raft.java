@@ -1,11 +1,10 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.chain.LogPage;
-
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
@@ -74,7 +73,8 @@ abstract class Raft {
     /** Brings the settled log into line with the state, which after a restore or a rewind may have less. */
     void followSettled() {
         Chain chain = state.chain();
-        settledLog.subList((int) Math.min(LogPage.firstRemembered(chain), settledLog.size()), settledLog.size())
+        settledLog
+                .subList((int) Math.min(LogPage.firstRemembered(chain), settledLog.size()), settledLog.size())
                 .clear();
         chain.recentSettled().stream()
                 .filter(entry -> entry.sequence() == settledLog.size())

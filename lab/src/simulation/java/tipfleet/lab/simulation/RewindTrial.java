@@ -1,5 +1,8 @@
 package tipfleet.lab.simulation;
 
+import static tipfleet.lab.simulation.Violation.require;
+import static tipfleet.protocol.Timing.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,9 +19,6 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.FromFeed;
-
-import static tipfleet.lab.simulation.Violation.require;
-import static tipfleet.protocol.Timing.SECOND;
 
 /**
  * Two deep forks on the product's own log. Faults of every kind begin as each is posted, coordinator disks go back, and every request comes
@@ -48,7 +48,9 @@ final class RewindTrial implements Trial {
         void play() {
             raft.awaitLeader();
             while (raft.chain().level() < FeatureLevel.ONE) {
-                raft.realNodes().forEach(node -> node.run(() -> node.submit(new Command.RaiseLevel(raft.state.term(), FeatureLevel.ONE))));
+                raft.realNodes()
+                        .forEach(node -> node.run(
+                                () -> node.submit(new Command.RaiseLevel(raft.state.term(), FeatureLevel.ONE))));
                 scheduler.runFor(SECOND);
             }
             for (int block = 0; block < 32; block++) {
@@ -63,7 +65,10 @@ final class RewindTrial implements Trial {
         }
 
         private BlockInfo below(BlockInfo block) {
-            return Stream.iterate(block, world.ledger::parent).skip(scheduler.random.nextInt(1, 24)).findFirst().orElseThrow();
+            return Stream.iterate(block, world.ledger::parent)
+                    .skip(scheduler.random.nextInt(1, 24))
+                    .findFirst()
+                    .orElseThrow();
         }
 
         private void rewind(BlockInfo parent) {
@@ -71,11 +76,14 @@ final class RewindTrial implements Trial {
             world.ledger.extend();
             world.ledger.extend();
             scheduler.runUntil(world.ledger::isRegistered, 10 * SECOND);
-            BlockInfo end = world.ledger.branch(parent, scheduler.random.nextInt(24, 30)).getLast();
+            BlockInfo end = world.ledger
+                    .branch(parent, scheduler.random.nextInt(24, 30))
+                    .getLast();
             world.ledger.standOn(end);
             askUntilLeft(end);
             for (int fault = 0; fault < 8; fault++) {
-                scheduler.after(scheduler.millis(0, 8_000), () -> scheduler.after(scheduler.millis(0, 2_000), faults.any()));
+                scheduler.after(
+                        scheduler.millis(0, 8_000), () -> scheduler.after(scheduler.millis(0, 2_000), faults.any()));
             }
             for (int restart = 0; restart < 2; restart++) {
                 scheduler.after(scheduler.millis(0, 9_000), this::restartCoordinators);
@@ -105,7 +113,10 @@ final class RewindTrial implements Trial {
             world.awaitCalm(45 * SECOND);
             world.check();
             world.promises.everyServedBlockIsListed();
-            require(LogHash.EMPTY.plus(raft.settledLog).equals(raft.chain().logHash()), "P1 log hash", "it is not that of the log");
+            require(
+                    LogHash.EMPTY.plus(raft.settledLog).equals(raft.chain().logHash()),
+                    "P1 log hash",
+                    "it is not that of the log");
         }
 
         /** The delay stands for the reading back, during which the tip may move. */
@@ -124,11 +135,17 @@ final class RewindTrial implements Trial {
         private FromFeed request(BlockInfo end) {
             Chain chain = raft.chain();
             BlockInfo tip = chain.tip().block();
-            List<BlockInfo> branch = Stream.iterate(end, block -> !world.ledger.descends(tip, block), world.ledger::parent).toList().reversed();
+            List<BlockInfo> branch = Stream.iterate(
+                            end, block -> !world.ledger.descends(tip, block), world.ledger::parent)
+                    .toList()
+                    .reversed();
             BlockInfo base = world.ledger.parent(branch.getFirst());
             List<Settled> removed = chain.find(base.hash()) != null
                     ? List.of()
-                    : raft.settledLog.reversed().stream().takeWhile(entry -> !entry.block().equals(base)).toList().reversed();
+                    : raft.settledLog.reversed().stream()
+                            .takeWhile(entry -> !entry.block().equals(base))
+                            .toList()
+                            .reversed();
             RewindPlan plan = RewindPlan.of(chain, removed, branch);
             Hash digest = new Hash(world.archive.plans.size(), 0, 0, 0);
             world.archive.plans.put(digest, plan);
@@ -141,7 +158,11 @@ final class RewindTrial implements Trial {
                     0,
                     null,
                     null,
-                    new RewindRequest(base, false, new RewindRequest.Secured(tip.hash(), digest, plan.abandoned().size(), cut)));
+                    new RewindRequest(
+                            base,
+                            false,
+                            new RewindRequest.Secured(
+                                    tip.hash(), digest, plan.abandoned().size(), cut)));
         }
 
         private void restartCoordinators() {

@@ -94,11 +94,11 @@ public final class Simulate {
     }
 
     @Command(description = "Follows deep forks on the real log, through faults, old disks and late requests.")
- int rewinds(@Parameters(paramLabel = "COUNT", defaultValue = "200") long count) {
- return report(new RewindTrial(), count);
- }
+    int rewinds(@Parameters(paramLabel = "COUNT", defaultValue = "200") long count) {
+        return report(new RewindTrial(), count);
+    }
 
- private static int report(Trial trial, long count) {
+    private static int report(Trial trial, long count) {
         List<String> failures = trial.failures(count);
         failures.stream().limit(20).forEach(System.out::println);
         System.out.printf("%d of %d seeds broke a promise.%n", failures.size(), count);

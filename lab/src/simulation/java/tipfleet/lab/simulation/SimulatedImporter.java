@@ -1,8 +1,5 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.chain.GenerationStart;
-import tipfleet.protocol.chain.Rewound;
-
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
@@ -10,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.replica.ImportPlan;
 
@@ -36,11 +35,11 @@ final class SimulatedImporter {
 
     void chainChanged(Chain newChain) {
         Chain last = chain.version() > 0 ? chain : disk.newestHeard.chain();
- if (!newChain.rewinds().equals(last.rewinds())) {
- disk.rewindTo(GenerationStart.sharedAmongFirst(disk.applied, last, newChain));
- unapplied = List.of();
- }
- chain = newChain;
+        if (!newChain.rewinds().equals(last.rewinds())) {
+            disk.rewindTo(GenerationStart.sharedAmongFirst(disk.applied, last, newChain));
+            unapplied = List.of();
+        }
+        chain = newChain;
         host.after(100_000, this::plan);
     }
 
@@ -81,7 +80,9 @@ final class SimulatedImporter {
                 .mapToLong(peer -> peer.disk.applied)
                 .max()
                 .orElse(0);
-        if (applied > known && chain.rewinds().equals(world.raft.chain().rewinds())) { unapplied = new ArrayList<>(world.raft.settledLog.subList(0, (int) Math.min(applied, world.raft.settledLog.size())));
+        if (applied > known && chain.rewinds().equals(world.raft.chain().rewinds())) {
+            unapplied = new ArrayList<>(
+                    world.raft.settledLog.subList(0, (int) Math.min(applied, world.raft.settledLog.size())));
         }
         if (!readingLog) {
             readingLog = true;
@@ -127,11 +128,11 @@ final class SimulatedImporter {
             return;
         }
         merging = true;
- List<Rewound> rewinds = chain.rewinds();
+        List<Rewound> rewinds = chain.rewinds();
         host.after(stored || chain.wasGivenUp(entry.sequence()) ? host.scheduler.millis(1, 200) : SECOND, () -> {
             merging = false;
             boolean needless = chain.wasGivenUp(entry.sequence()) || !world.canBeFetched(entry.block());
- if (rewinds.equals(chain.rewinds()) && (disk.files.contains(entry.block()) || needless)) {
+            if (rewinds.equals(chain.rewinds()) && (disk.files.contains(entry.block()) || needless)) {
                 disk.apply(entry);
             }
             plan();

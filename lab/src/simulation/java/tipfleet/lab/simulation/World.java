@@ -117,7 +117,7 @@ final class World {
     boolean canBeFetched(BlockInfo block) {
         return (feedOutages == 0 && isKeptOutsideReplicas(block))
                 || (!archive.isAway() && archive.readBack.contains(block))
-|| twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
+                || twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
                 || replicas.stream().anyMatch(replica -> replica.isRunning() && replica.disk.hasDurably(block));
     }
 
@@ -201,7 +201,8 @@ final class World {
         Chain chain = raft.chain();
         return ledger.isRegistered()
                 && chain.tip() != null
-                && chain.provisional() == null && chain.rewind() == null
+                && chain.provisional() == null
+                && chain.rewind() == null
                 && raft.isStarted()
                 && chain.successors().isEmpty();
     }

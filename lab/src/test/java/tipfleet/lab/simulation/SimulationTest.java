@@ -99,12 +99,12 @@ class SimulationTest {
     }
 
     @Test
-@Tag("long")
- void rewindsKeepEveryPromiseThroughFaultsOldDisksAndLateRequests() {
- assertThat(new RewindTrial().failures(100)).isEmpty();
-}
+    @Tag("long")
+    void rewindsKeepEveryPromiseThroughFaultsOldDisksAndLateRequests() {
+        assertThat(new RewindTrial().failures(100)).isEmpty();
+    }
 
-@Test
+    @Test
     void seedReplaysExactly() {
         assertThat(logOfSeed(7)).hasSizeGreaterThan(20).isEqualTo(logOfSeed(7)).isNotEqualTo(logOfSeed(8));
     }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tipfleet.lab.load.Progress;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -161,6 +162,11 @@ class PublisherTest {
         synchronized void wipeAndReleaseTip() {
             blocks.forEach(block -> missing.add(block.hash()));
             held = false;
+        }
+
+        @Override
+        public void postDeep(List<Block> branch) {
+            throw new AssertionError("this ledger has no deep forks");
         }
 
         @Override

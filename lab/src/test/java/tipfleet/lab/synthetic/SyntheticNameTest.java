@@ -20,7 +20,14 @@ class SyntheticNameTest {
             @ForAll @IntRange(max = 255) int bit) {
         var name = new SyntheticName(
                 new LedgerSettings(
-                        seed, blockBytes, Duration.ofMillis(intervalMillis), forkPercent, accounts, 0, seed % 2 == 0),
+                        seed,
+                        blockBytes,
+                        Duration.ofMillis(intervalMillis),
+                        forkPercent,
+                        accounts,
+                        0,
+                        seed % 2 == 0,
+                        seed % 3 == 0),
                 sequence);
         byte[] damaged = name.hash().toBytes();
         damaged[bit / 8] ^= (byte) (1 << (bit % 8));
