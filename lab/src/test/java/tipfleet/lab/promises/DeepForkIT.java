@@ -65,8 +65,10 @@ class DeepForkIT {
     void aReplayStartsNoRewindAndAReturnOrAShorterBranchTakesOneCommand() throws Exception {
         start("--replicas", 1, "--coordinators", 1);
         Block shared = begin(40);
+        Block stagedEarly = ledger.after(shared);
+        fleet.offer("?head=false", stagedEarly);
         Block left = fleet.publishBranch(ledger, shared, 30);
-        Block taken = grow(shared, 31);
+        Block taken = grow(stagedEarly, 30);
         publish(shared, taken);
 
         assertThat(tryPublish(shared, left).out()).endsWith("abandoned " + left.height() + ":" + left.hash() + "\n");
@@ -81,8 +83,11 @@ class DeepForkIT {
         Block shorter = grow(left.ancestor(20), 4);
         assertThat(tryPublish(left.ancestor(20), shorter).err()).contains("ends no higher than the head");
         assertThat(fleet.run("rewind", "--to", taken.hash()).err()).contains("no ancestor of the tip");
+        fleet.kill(fleet.feed());
         assertThat(fleet.run("rewind", "--to", left.ancestor(20).hash()).status())
                 .isZero();
+        fleet.restart(fleet.feed());
+        publish(left.ancestor(20), shorter);
         assertRight(shorter);
     }
 

@@ -13,6 +13,7 @@ import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.runtime.control.FleetView.Alarm;
 import tipfleet.runtime.net.Credentials;
@@ -71,6 +72,13 @@ final class Alarms {
                     "fork_too_deep",
                     "the report on block " + tooDeep + " says that the ledger has left the head: it"
                             + " forks below the final height, or has gone back to an earlier block"));
+        }
+        Rewind rewind = seen.status().chain().rewind();
+        if (rewind != null) {
+            alarms.add(new Alarm(
+                    "rewinding",
+                    "the fleet is moving to the branch from block %s to %s, which needs the archive; queries are refused meanwhile"
+                            .formatted(rewind.base(), rewind.end())));
         }
         FleetStatus.Leading leading = seen.status().leading();
         if (leading != null) {

@@ -64,6 +64,10 @@ final class CoordinatorMetrics {
                 "tipfleet_fleet_fork_too_deep",
                 "1 if the newest block offered forks below the final height.",
                 status -> status.tooDeepFork() == null ? 0 : 1);
+        gauge(
+                "tipfleet_fleet_rewinding",
+                "1 while the fleet refuses queries on its way to a deep fork's branch.",
+                status -> status.chain().rewind() == null ? 0 : 1);
         leaderGauge(
                 "tipfleet_fleet_publisher_stalled",
                 "1 if a publisher says that it is stuck, or all have stopped reporting.",

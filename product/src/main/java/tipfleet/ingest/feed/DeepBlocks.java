@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Dropped;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Verdict;
@@ -83,8 +82,7 @@ final class DeepBlocks {
         for (BlockInfo block = end; block != null; ) {
             line.add(block);
             Hash hash = block.parent();
-            Dropped dropped = chain.findDropped(block.hash());
-            returns |= chain.find(block.hash()) != null || (dropped != null && dropped.spent());
+            returns |= chain.wasSpent(block.hash());
             OldBlocks.Stored served = served(hash, chain);
             BlockInfo parent = served != null ? served.info() : unserved(hash, chain);
             if (parent != null && parent.height() != block.height() - 1) {

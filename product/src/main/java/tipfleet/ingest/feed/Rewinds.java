@@ -22,6 +22,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
@@ -41,19 +42,13 @@ final class Rewinds implements AutoCloseable {
 
     private static final Duration LONG_HOLD = Duration.ofSeconds(5);
     private static final Duration REST = Duration.ofMillis(200);
+    private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    /** A burst of plain posts that stays below the head ends after this long a pause. */
-    private static final Duration END_OF_BURST = Duration.ofSeconds(3);
-
-    private record Attempt(BlockInfo end, PostTerms terms, Future<?> outcome) {}
-
-    /**
-     * A branch's end that waits for a permit.
-     *
-     * @param tried the permit that was not enough, if any
-     */
+    /** A whole branch's end, and the permit under which it is tried. */
     private record Offer(
-            BlockInfo end, PostTerms terms, @Nullable RewindPermit tried, long dueNanos) {}
+            BlockInfo end, PostTerms terms, @Nullable RewindPermit permit) {}
+
+    private record Attempt(Offer offer, Future<?> outcome) {}
 
     private final Registrar registrar;
     private final ObjectStore archive;
@@ -61,6 +56,7 @@ final class Rewinds implements AutoCloseable {
     private final Spool spool;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<@Nullable Offer> offer = new AtomicReference<>();
+    private volatile @Nullable Hash lastStaged;
     private @Nullable DeepBlocks blocks;
     private @Nullable Attempt attempt;
 
@@ -100,44 +96,37 @@ final class Rewinds implements AutoCloseable {
         } catch (IOException e) {
             throw archiveAway(e);
         }
-        PostTerms terms = given.onlyAfter(deep.head());
-        if (given.staged()) {
-            return Receipt.Status.STAGED;
-        } else if (!query.rewind()
-                && given.mayWait()
-                && last.height() <= chain.headBranch().getLast().height()) {
-            offer.set(new Offer(last, terms, null, System.nanoTime() + END_OF_BURST.toNanos()));
+        if (!endsBranch(last, query, chain)) {
+            lastStaged = given.staged() ? last.hash() : null;
             return Receipt.Status.STAGED;
         }
-        offer.set(new Offer(last, terms, chain.rewindPermit(), System.nanoTime()));
-        await(
-                begin(deep, last, given.afterOrder() == null ? terms.onlyAfterOrder(chain.headVersion()) : terms),
-                query.rewind() ? SHORT_HOLD : LONG_HOLD);
+        long order = Objects.requireNonNullElse(given.afterOrder(), chain.headVersion());
+        Offer whole = new Offer(last, given.onlyAfter(deep.head()).onlyAfterOrder(order), chain.rewindPermit());
+        offer.set(whole);
+        await(begin(deep, whole), query.rewind() ? SHORT_HOLD : LONG_HOLD);
         return Receipt.Status.ACCEPTED;
     }
 
     /** Returns how long to rest. */
     Duration round() throws InterruptedException {
-        Offer waiting = offer.get();
+        Offer last = offer.get();
         Chain chain = registrar.current();
-        if (waiting == null || chain == null) {
+        if (last == null || chain == null) {
             return REST;
-        }
-        RewindPermit permit = chain.rewindPermit();
-        if (!chain.isHead(Objects.requireNonNull(waiting.terms().after()))) {
-            offer.compareAndSet(waiting, null);
-        } else if (permit != null && !permit.equals(waiting.tried()) && System.nanoTime() - waiting.dueNanos() >= 0) {
+        } else if (!chain.isHead(Objects.requireNonNull(last.terms().after()))) {
+            offer.compareAndSet(last, null);
+        } else if (chain.rewindPermit() != null && !chain.rewindPermit().equals(last.permit())) {
+            Offer permitted =
+                    new Offer(last.end(), last.terms().onlyAfterOrder(chain.headVersion()), chain.rewindPermit());
             try {
-                await(
-                        begin(blocksFor(chain), waiting.end(), waiting.terms().onlyAfterOrder(chain.headVersion())),
-                        LONG_HOLD);
+                await(begin(blocksFor(chain), permitted), LONG_HOLD);
             } catch (ApiException e) {
-                LOG.warn("the rewind to block {} has not begun: {}", waiting.end(), e.getMessage());
-                if (!e.retryable() && !e.code().equals("head_moved")) {
-                    offer.compareAndSet(waiting, new Offer(waiting.end(), waiting.terms(), permit, waiting.dueNanos()));
+                LOG.warn("the rewind to block {} has not begun: {}", last.end(), e.getMessage());
+                if (e.retryable() || e.code().equals("head_moved")) {
+                    return REST_AFTER_FAILURE;
                 }
-                return Duration.ofSeconds(1);
             }
+            offer.compareAndSet(last, permitted);
         }
         return REST;
     }
@@ -145,6 +134,18 @@ final class Rewinds implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    /** No timer ends a burst of plain posts, since a publisher of so many blocks may well pause. */
+    private boolean endsBranch(BlockInfo block, PostQuery query, Chain chain) {
+        PostTerms terms = query.placement();
+        if (terms.staged() || query.rewind() || terms.current()) {
+            return !terms.staged();
+        }
+        return !chain.wasSpent(block.hash())
+                && (!terms.mayWait()
+                        || block.parent().equals(lastStaged)
+                        || block.height() > chain.headBranch().getLast().height());
     }
 
     private synchronized DeepBlocks blocksFor(Chain chain) {
@@ -155,15 +156,15 @@ final class Rewinds implements AutoCloseable {
     }
 
     /** A retry joins the attempt that its first post began. Any other post ends that attempt. */
-    private synchronized Attempt begin(DeepBlocks deep, BlockInfo end, PostTerms terms) {
-        if (attempt != null && attempt.end().equals(end) && attempt.terms().equals(terms)) {
+    private synchronized Attempt begin(DeepBlocks deep, Offer whole) {
+        if (attempt != null && attempt.offer().equals(whole)) {
             return attempt;
         } else if (attempt != null) {
             attempt.outcome().cancel(true);
         }
-        attempt = new Attempt(end, terms, threads.submit(() -> {
-            new RewindAttempt(registrar, archive, deep, end, terms).run();
-            return end;
+        attempt = new Attempt(whole, threads.submit(() -> {
+            new RewindAttempt(registrar, archive, deep, whole.end(), whole.terms()).run();
+            return whole;
         }));
         return attempt;
     }

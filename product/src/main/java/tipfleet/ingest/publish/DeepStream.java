@@ -41,6 +41,10 @@ final class DeepStream {
         newest = child.header();
     }
 
+    void addAncestor(Block block) throws IOException, InterruptedException {
+        branch.add(List.of(block));
+    }
+
     /** How far it has got above the head that it replaces. */
     long lead() {
         return newest.height() - headHeight;

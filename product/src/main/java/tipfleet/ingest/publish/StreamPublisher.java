@@ -1,5 +1,6 @@
 package tipfleet.ingest.publish;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindRules;
@@ -63,9 +65,13 @@ public final class StreamPublisher implements AutoCloseable {
     private final BackgroundLoop reposter;
     private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private final Set<Hash> refused = new HashSet<>();
+
+    /** The last blocks of the stream, if the fleet has left them. A deep branch may go on from there. */
+    private final SequencedSet<Hash> abandoned = new LinkedHashSet<>();
+
     private @Nullable Held held;
     private @Nullable DeepStream deep;
-    private @Nullable Hash lastAbandoned;
+
     private boolean hasMovedHead;
     private boolean endsStaged;
     private byte[] lastJson = new byte[0];
@@ -203,6 +209,9 @@ public final class StreamPublisher implements AutoCloseable {
         }
         finishBranch();
         pass(block.parent());
+        if (!abandoned.isEmpty() && !abandoned.getLast().equals(block.parent())) {
+            abandoned.clear();
+        }
         LedgerView ledger = ledgerAfterRewind();
         kept.noteServed(ledger);
         Finality marks = new Finality(null, null, stateFrom);
@@ -210,10 +219,12 @@ public final class StreamPublisher implements AutoCloseable {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), terms.with(marks), ledger);
             if (receipt == null) {
-                deep = new DeepStream(client, ledger, block, marks, receipts);
+                beginDeep(new DeepStream(client, ledger, block, marks, receipts));
                 return;
             }
-            lastAbandoned = receipt.status() == Receipt.Status.ABANDONED ? block.hash() : null;
+            if (receipt.status() == Receipt.Status.ABANDONED) {
+                addBounded(abandoned, block.hash(), Chain.MAX_DEAD_BLOCKS);
+            }
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);
                 return;
@@ -231,15 +242,25 @@ public final class StreamPublisher implements AutoCloseable {
         try {
             return piece.post(terms.forAncestors());
         } catch (RefusedException e) {
-            boolean isDeep = e.code().equals("fork_too_deep")
-                    || (e.isDetached() && block.parent().equals(lastAbandoned));
+            boolean isDeep = e.code().equals("fork_too_deep") || (e.isDetached() && !abandoned.isEmpty());
             return mayRewind && isDeep ? null : new BranchPoster(terms).addRefused(piece, e);
         }
     }
 
+    /** The fleet has no copy of the blocks that it left without serving them. */
+    private void beginDeep(DeepStream branch) throws IOException, InterruptedException {
+        for (Hash hash : abandoned) {
+            byte[] json = kept.read(hash);
+            if (json != null) {
+                branch.addAncestor(BlockJson.read(new ByteArrayInputStream(json)));
+            }
+        }
+        deep = branch;
+    }
+
     private LedgerView ledgerAfterRewind() throws IOException, InterruptedException {
         LedgerView ledger = client.ledger();
-        if (!ledger.rewinding()) {
+        if (!ledger.rewinding() || stageOnly) {
             return ledger;
         }
         client.awaitRewind();
@@ -351,9 +372,13 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void pass(Hash block) {
-        passed.addLast(block);
-        if (passed.size() > MAX_PASSED) {
-            passed.removeFirst();
+        addBounded(passed, block, MAX_PASSED);
+    }
+
+    private static void addBounded(SequencedSet<Hash> blocks, Hash block, int limit) {
+        blocks.addLast(block);
+        if (blocks.size() > limit) {
+            blocks.removeFirst();
         }
     }
 

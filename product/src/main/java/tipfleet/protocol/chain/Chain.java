@@ -11,7 +11,7 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Hash;
 
 /**
- * The coordinator's picture of the ledger: a tree of recent blocks over a root that no fork can replace.
+ * The coordinator's picture of the ledger: a tree of recent blocks over a root that only a {@link Rewind} can replace.
  *
  * <pre>
  *   settled log ... root - 5 - 6 - 7         tip: 7, head: 10 (the numbers are orders)
@@ -68,7 +68,7 @@ public record Chain(
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
-    static final int MAX_DEAD_BLOCKS = 128;
+    public static final int MAX_DEAD_BLOCKS = 128;
 
     /** Served blocks are never forgotten, so beyond this many abandoned ones the oldest settle before they are final. */
     public static final int MAX_ABANDONED_TIPS = 256;
@@ -251,6 +251,12 @@ public record Chain(
                 .filter(entry -> entry.hash().equals(hash))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether the block is in the tree, or was dropped from there. */
+    public boolean wasSpent(Hash hash) {
+        Dropped gone = findDropped(hash);
+        return find(hash) != null || (gone != null && gone.spent());
     }
 
     /** Looks in the tree, and among the staged and the recently settled blocks. */

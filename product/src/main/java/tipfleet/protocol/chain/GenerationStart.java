@@ -30,7 +30,7 @@ public record GenerationStart(
         long restore,
         long epoch,
         @Nullable Rewound rewound) {
-    /** A chain remembers this many. It forgets restores and rewinds last, since a backup of what they ended may turn up at any time. */
+    /** A chain remembers this many. Of the older half it forgets restores and rewinds last, since a backup of what they ended may turn up at any time. */
     static final int MOST_REMEMBERED = 64;
 
     public GenerationStart(int parent, int generation, long settledCount, long restore, long epoch) {
@@ -41,7 +41,7 @@ public record GenerationStart(
     static List<GenerationStart> after(Chain seed, int generation, long keptEntries, @Nullable Rewound rewound) {
         List<GenerationStart> lineage = new ArrayList<>(seed.lineage());
         if (isOutgrown(seed)) {
-            lineage.remove(IntStream.range(0, lineage.size())
+            lineage.remove(IntStream.range(0, MOST_REMEMBERED / 2)
                     .filter(i -> lineage.get(i).rewound == null)
                     .filter(i -> lineage.get(i).restore == (i == 0 ? 0 : lineage.get(i - 1).restore))
                     .findFirst()

@@ -1,7 +1,7 @@
 package tipfleet.protocol.chain;
 
 /**
- * One entry of the settled log: a block whose fate no fork can change any more, and which is kept for ever.
+ * One entry of the settled log: a block whose fate only a {@link Rewind} can change, and which is kept for ever.
  *
  * <p>The coordinator numbers the entries from 0 and remembers only the latest. Every replica applies all of them in
  * order, so one count says how far a store has come. One that is far behind skips the entries that the archive has sealed.

@@ -43,8 +43,12 @@ abstract class PostedLog {
     }
 
     Verdict post(BlockInfo block, PostTerms placement) {
-        Outcome outcome = state.apply(
+        return apply(
                 new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0, checkedSettled, false));
+    }
+
+    Verdict apply(Command post) {
+        Outcome outcome = state.apply(post);
         return outcome instanceof Outcome.NotRegistered(Verdict verdict)
                 ? verdict
                 : ((Outcome.ChainAdvanced) outcome).verdict();

@@ -1,0 +1,197 @@
+package tipfleet.protocol.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.LedgerStatus;
+import tipfleet.protocol.Terms;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.LogCut;
+import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.RewindPermit;
+import tipfleet.protocol.chain.RewindPlan;
+import tipfleet.protocol.chain.RewindRequest;
+import tipfleet.protocol.chain.RewindRules;
+import tipfleet.protocol.chain.Rewound;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
+
+class RewindTest extends PostedLog {
+    private final List<Settled> settledLog = new ArrayList<>();
+    private RewindPlan plan;
+
+    @BeforeEach
+    void reachLevelOne() {
+        raiseLevel();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, WINDOW, WINDOW + 1, 300})
+    void theLogKeepsTheSharedBlocksListsTheAbandonedOnesAndShowsNoTipBeforeTheEnd(int depth) {
+        List<BlockInfo> old = serveLine(depth + 20);
+        List<BlockInfo> branch = line(old.get(19), depth + 1);
+
+        assertThat(apply(request(branch, named()))).isEqualTo(Verdict.REGISTERED);
+        assertThat(cross()).containsExactly(branch.getLast().hash());
+
+        assertThat(settledLog.stream().filter(Settled::abandoned).map(Settled::block))
+                .containsExactlyElementsOf(old.subList(20, old.size()));
+        assertThat(Stream.concat(
+                        settledLog.stream().filter(entry -> !entry.abandoned()).map(Settled::block),
+                        chain().unsettled().stream()))
+                .containsExactlyElementsOf(
+                        Stream.concat(old.stream().limit(20), branch.stream()).toList());
+        assertThat(settledLog).allMatch(entry -> chain().wasGivenUp(entry.sequence()) == entry.abandoned());
+        assertThat(chain().logHash()).isEqualTo(LogHash.EMPTY.plus(settledLog));
+        assertThat(chain().rewinds())
+                .containsExactly(new Rewound(
+                        settledLog.get(19),
+                        LogHash.EMPTY.plus(settledLog.subList(0, 20)),
+                        old.size(),
+                        old.get(20).hash(),
+                        null));
+    }
+
+    @Test
+    void aFrozenChainTakesNoPostAndNoChoice() {
+        List<BlockInfo> old = serveLine(30);
+        BlockInfo head = blocks.childOf(old.getLast());
+        post(head, PostTerms.HEAD);
+        apply(request(line(old.get(5), 40), named()));
+        Chain frozen = chain();
+
+        assertThat(post(blocks.childOf(head), PostTerms.HEAD)).isEqualTo(Verdict.TOO_FAR_AHEAD);
+        assertThat(choose(chain().moveTip(head.hash(), WINDOW, 0))).isInstanceOf(Outcome.Ignored.class);
+        assertThat(chain()).isEqualTo(frozen);
+    }
+
+    @Test
+    void aRequestIsVoidOnceTheHeadOrTheTipHasMoved() {
+        List<BlockInfo> old = serveLine(30);
+        List<BlockInfo> branch = line(old.get(5), 40);
+        Command beforeARivalCameAndWent = request(branch, named());
+        serve(blocks.childOf(old.get(28)), PostTerms.HEAD);
+        post(old.getLast(), returning());
+        Command beforeTheTipMoved = request(branch, named());
+        choose(chain().moveTip(old.getLast().hash(), WINDOW, 0));
+
+        assertThat(apply(beforeARivalCameAndWent)).isEqualTo(Verdict.HEAD_MOVED);
+        assertThat(apply(beforeTheTipMoved)).isEqualTo(Verdict.TOO_FAR_AHEAD);
+        assertThat(chain().rewind()).isNull();
+        assertThat(warns()).isFalse();
+    }
+
+    @Test
+    void overAThousandBlocksNeedAPermitForThatBaseWhichLapsesWithTheHead() {
+        List<BlockInfo> old = serveLine(1_003);
+        List<BlockInfo> branch = line(old.get(1), 2);
+        assertThat(RewindRules.objection(
+                        chain(), branch.getLast(), returning(), new RewindRequest(old.get(2), false, null)))
+                .isNull();
+
+        permit(old.get(0), false);
+        assertThat(apply(request(branch, returning()))).isEqualTo(Verdict.FORK_TOO_DEEP);
+        assertThat(state.ledgerStatus()).isEqualTo(LedgerStatus.LOST);
+        permit(old.get(1), false);
+        serve(blocks.childOf(old.getLast()), PostTerms.HEAD);
+        assertThat(apply(request(branch, returning()))).isEqualTo(Verdict.FORK_TOO_DEEP);
+
+        permit(old.get(1), false);
+        assertThat(apply(request(branch, named()))).isEqualTo(Verdict.REGISTERED);
+        cross();
+        assertThat(warns()).isFalse();
+    }
+
+    @Test
+    void finalizedFallsOnlyUnderAPermitThatSaysSo() {
+        List<BlockInfo> old = serveLine(30);
+        serve(blocks.childOf(old.getLast()), marks(35, 20));
+        apply(request(line(old.get(10), 30), named().with(new Finality(null, 12L))));
+        cross();
+        assertThat(chain().tip().finality()).isEqualTo(new Finality(20L, 20L));
+
+        List<BlockInfo> branch = line(old.get(9), 40);
+        permit(old.get(9), false);
+        assertThat(apply(request(branch, returning()))).isEqualTo(Verdict.FORK_TOO_DEEP);
+        permit(old.get(9), true);
+        apply(request(branch, named().with(new Finality(null, 12L))));
+        cross();
+
+        assertThat(chain().tip().finality()).isEqualTo(new Finality(19L, 12L));
+        assertThat(chain().rewinds()).extracting(Rewound::passedFinalized).containsExactly(null, 20L);
+    }
+
+    @Test
+    void whatWasStoredBeyondTheCutIsDisownedAndWhatReplacesItIsNot() {
+        List<BlockInfo> old = serveLine(60);
+        state.apply(new Command.BeginTerm(Terms.of(1, 1)));
+        LogStamp below = LogStamp.of(chain(), 20);
+        LogStamp beyond = LogStamp.of(chain(), 21);
+        apply(request(line(old.get(19), 50), named()));
+        cross();
+
+        assertThat(List.of(below, beyond, LogStamp.of(chain(), 21)))
+                .map(stamp -> stamp.isOf(chain()))
+                .containsExactly(true, false, true);
+    }
+
+    private PostTerms named() {
+        return PostTerms.HEAD.onlyAfter(chain().head().hash()).onlyAfterOrder(chain().headVersion());
+    }
+
+    private List<BlockInfo> line(BlockInfo base, int length) {
+        return Stream.iterate(blocks.childOf(base), blocks::childOf)
+                .limit(length)
+                .toList();
+    }
+
+    private void permit(BlockInfo base, boolean pastFinalized) {
+        state.apply(new Command.PermitRewind(new RewindPermit(base.hash(), pastFinalized)));
+    }
+
+    private Command request(List<BlockInfo> branch, PostTerms terms) {
+        BlockInfo base = chain().known(branch.getFirst().parent());
+        List<Settled> all = chain().recentSettled();
+        int count = (int) Math.min(
+                all.size(),
+                1 + all.stream().takeWhile(entry -> !entry.block().equals(base)).count());
+        List<Settled> removed = all.subList(count, all.size());
+        plan = RewindPlan.of(chain(), removed, branch);
+        RewindRequest.Secured secured = new RewindRequest.Secured(
+                chain().tip().block().hash(),
+                ZERO,
+                plan.abandoned().size(),
+                LogCut.of(chain(), all.subList(0, count), removed));
+        return new Command.BeginRewind(branch.getLast(), terms, 0, new RewindRequest(base, false, secured));
+    }
+
+    /** Plays the next generation's leader, and returns the tips that polls could name. */
+    private List<Hash> cross() {
+        long term = Terms.of(Terms.generation(state.term()) + 1, 1);
+        state.apply(new Command.BeginTerm(term));
+        List<Hash> shown = new ArrayList<>();
+        while (chain().isCrossing()) {
+            state.apply(new Command.ContinueRewind(term, plan.next(chain(), 64)));
+            for (BlockInfo next : successors()) {
+                state.apply(new Command.ChooseTip(term, chain().lastFork(), chain().moveTip(next.hash(), WINDOW, 0)));
+            }
+            state.apply(new Command.StartTip(term, chain().epoch()));
+            if (!state.shown().isRewinding()) {
+                shown.add(state.shown().hash());
+            }
+        }
+        settledLog.addAll(chain().recentSettled());
+        return shown;
+    }
+}
