@@ -151,7 +151,8 @@ final class BlockImports {
     private List<Settled> ready(List<Settled> applicable, StoreContents contents) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : applicable) {
-            boolean needless = entry.abandoned() && fetcher.overdue(entry.block());
+            boolean needless = entry.abandoned()
+                    && (contents.remembered().wasGivenUp(entry.sequence()) || fetcher.overdue(entry.block()));
             if (!needless && !contents.files().contains(entry.block())) {
                 break;
             }
