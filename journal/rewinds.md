@@ -1,21 +1,19 @@
 # Rewinds
 
-This is a design, checked by `RewindModel`. None of it is built.
-
-**Problem.** A fork below the final height needs a new fleet, because the settled log only grows. The new branch may have 1,000 blocks, which is too many to stage, and the tip must still cross it in one step.
+**Problem.** A fork below the final height needed a new fleet, because the settled log only grew. The new branch may have 1,000 blocks, which is too many to stage, and the tip must still cross it in one step.
 
 ## The steps
 
 F is the last block that both branches share.
 
 1. **Send.** The publisher sends the whole branch. The feed checks its parents down to F, and puts each block and a list of them in the archive. A replica's disk could not be the second copy of so many.
-   They need a prefix of their own, since feeds empty `pending/` of whatever the chain does not know.
+   The blocks go straight to their final keys, where replicas and other feeds already know how to find them. A branch that never commits stays there unused.
 2. **Read back.** Every served block above F is read back from the archive, up to the chosen tip.
 3. **Commit.** The command `Rewind` names F, the list, the head's order that the publisher saw, and the hash of the tip that was read back. It does nothing if either has changed, or if F is below `finalized` and no operator allows that.
    Otherwise the chain is **frozen**: it takes no post and no choice, and the old tip is still served.
-4. **Found.** The leader ends its generation. Founding is unchanged. The first entry of a generation that finds its chain frozen cuts the log after F, lists the blocks given up as abandoned, and makes the branch's end the head.
-   The lineage and the log hash then disown the longer catalogs and pages, as after a restore. [The catalog](catalog-2.md#designed-and-not-built) keeps the runs below F.
-5. **Cross.** The leader registers the list's blocks as room allows, with no publisher. It chooses, records and starts tips as usual, so blocks settle and seal. But a start below the branch's end is **hidden**: polls name no tip, and fronts refuse.
+4. **Found.** The leader ends its generation. Founding is unchanged. The first entry of a generation that finds its chain frozen cuts the log after F, and makes F a hidden tip.
+   The lineage and the log hash then disown the longer catalogs and pages, as after a restore. [The catalog](catalog-2.md) keeps the runs below F.
+5. **Cross.** The leader reads the list, logs the blocks given up as abandoned, and registers the new ones as room allows. It needs no feed, since replicas fetch them from the archive and each other. It chooses, records and starts tips as usual, so blocks settle and seal. But a start below the branch's end is **hidden**: polls name no tip, and fronts refuse.
    Replicas prove their folders, and rewind them, as they do today.
 
 ## What lost
@@ -26,10 +24,16 @@ F is the last block that both branches share.
 | Choosing the steps without recording and starting them | `Tips.lacks` lets a higher epoch vouch for a lower. A leader that resumes from a snapshot of its memory crosses in shorter steps, passes the record's epoch, and serves B3 after B4. The model shows it in 22 steps |
 | Naming the read-back by its epoch | My first version. After old disks return, another generation gives that epoch to a block that nobody has read back. The model lost it in 23 steps |
 | No check that the tip is the one read back | A block that was registered earlier is served in between, and goes with the replica's folder |
+| A `rewind` command that cuts at once, and waits for posts | A mistyped hash stops the fleet, a dead publisher leaves it refusing, and a late repeat of the old branch cannot be told from a return to it. As a permit, the command changes nothing until a feed has the whole branch, so there is one protocol |
+| The lists inside the chain | 400 KB in each record and each replica's copy at 1,000 blocks, and a limit on the depth |
+| A prefix of their own for the branch's blocks | Each would be copied once more when served, and every reader would look in two places |
+| A timer that ends a burst of plain posts under a permit | My first version. A pause in a long branch, or one late repeat, started a rewind to half of it |
 | One copy of the branch, at the feed | The fleet has left the old branch, and refuses until the publisher returns |
 
-The model also fails if a late request counts, if the steps are served, or if a folder is not proved.
+`RewindModel` also fails if a late request counts, if the steps are served, or if a folder is not proved.
 
 ## What the model leaves out
 
-It has one log, one feed, one replica and one rewind, and an archive that never goes back. It says nothing of runs that span F, of the log's pages, of streams, or of a second fork during the crossing. Refusing posts until the crossing ends is the simplest rule for that.
+It has one log, one feed, one replica and one rewind, and an archive that never goes back. It says nothing of runs that span F, of the log's pages, of streams, or of a second fork during the crossing. Posts are refused until the crossing ends.
+
+`scripts/simulate rewinds` runs the real log, leader and replica sessions through two rewinds a seed, with faults, old disks and late requests. `DeepForkIT` and `chaos --deep-forks` use real processes.
