@@ -30,12 +30,16 @@ public final class Training {
 
     private Training() {}
 
-    /** Returns the cache. Nodes that are running keep the one that they started with. */
-    public static Path run(Role role, Path scratchParent) throws IOException, InterruptedException {
+    /**
+     * Returns the cache. Nodes that are running keep the one that they started with.
+     *
+     * @param forOneCore whether it is for hosts with one core, even if this one has more
+     */
+    public static Path run(Role role, boolean forOneCore, Path scratchParent) throws IOException, InterruptedException {
         if (role != Role.REPLICA && role != Role.GATEWAY) {
             throw new SetupException("only a replica or a gateway can be trained");
         }
-        boolean oneCore = role == Role.GATEWAY && Cores.allowed().size() == 1;
+        boolean oneCore = role == Role.GATEWAY && (forOneCore || Cores.allowed().size() == 1);
         String options = role + (oneCore ? "-one-core" : "");
         List<String> launch = Installation.command(options, role.toString());
         Path cache = Installation.aotCache(options);

@@ -24,8 +24,11 @@ final class TrainCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "ROLE",
             arity = "0..1",
-            description = "replica or gateway. A gateway on one core needs its own training.")
+            description = "replica or gateway.")
     private Role role = Role.REPLICA;
+
+    @Option(names = "--one-core", description = "Train for gateways with one core, which need a file of their own. It is implied on such a host.")
+    private boolean oneCore;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Where to run a small fleet meanwhile.")
     private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
@@ -34,7 +37,7 @@ final class TrainCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         return Interruption.allow(() -> {
             spec.commandLine().getOut().println("Training on a throw-away fleet");
-            spec.commandLine().getOut().println("Wrote " + Training.run(role, scratch));
+            spec.commandLine().getOut().println("Wrote " + Training.run(role, oneCore, scratch));
             return 0;
         });
     }
