@@ -3,11 +3,9 @@ package tipfleet.storage.archive;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DateFormatter;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -19,10 +17,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.HttpConnections;
@@ -32,7 +26,7 @@ import tipfleet.runtime.net.HttpConnections.Sink;
 import tipfleet.runtime.net.Transport;
 
 /**
- * Signs requests to one bucket with the AWS SDK's signer, sends them, and repeats those that the server asks to have
+ * Signs requests to one bucket, sends them, and repeats those that the server asks to have
  * repeated. The SDK's own client costs several times the processor; journal/archive.md has the figures.
  */
 final class S3Requests implements AutoCloseable {
@@ -51,21 +45,19 @@ final class S3Requests implements AutoCloseable {
     }
 
     record Request(
-            SdkHttpMethod method,
+            HttpMethod method,
             String key,
             Map<String, String> query,
             Map<String, String> headers,
             Body body,
             @Nullable Sink sink) {
-        static Request of(SdkHttpMethod method, String key, Map<String, String> headers) {
+        static Request of(HttpMethod method, String key, Map<String, String> headers) {
             return new Request(method, key, Map.of(), headers, Body.NONE, null);
         }
     }
 
-    private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final URI bucket;
+    private final S3Signer signer;
     private final Endpoint server;
-    private final String region;
     private final AwsCredentialsProvider credentials;
     private final HttpConnections calls;
     private final HttpConnections transfers;
@@ -76,9 +68,8 @@ final class S3Requests implements AutoCloseable {
     /** The bucket's URL ends in a slash. */
     S3Requests(URI bucket, String region, AwsCredentialsProvider credentials, Clock clock) {
         this.clock = clock;
-        this.bucket = bucket;
+        signer = new S3Signer(bucket, region);
         this.server = Hosts.endpoint(bucket);
-        this.region = region;
         this.credentials = credentials;
         BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? HttpConnections.publicTls() : null;
         calls = new HttpConnections(Transport.apiLoop(), null, tls);
@@ -122,34 +113,14 @@ final class S3Requests implements AutoCloseable {
         transfers.close();
     }
 
-    /** The body is not hashed for the signature. Its checksum is among the signed headers instead. */
     private HttpRequest signed(Request request) {
-        SdkHttpRequest.Builder plain = SdkHttpRequest.builder()
-                .method(request.method())
-                .protocol(bucket.getScheme())
-                .host(server.host().contains(":") ? "[" + server.host() + "]" : server.host())
-                .port(server.port())
-                .encodedPath(bucket.getRawPath() + request.key());
-        request.query().forEach(plain::putRawQueryParameter);
-        request.headers().forEach(plain::putHeader);
-        SdkHttpRequest signed = signer.sign(signing -> signing.identity(credentials.resolveCredentials())
-                        .request(plain.build())
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(HttpSigner.SIGNING_CLOCK, clock))
-                .request();
-        HttpRequest head = new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(request.method().name()),
-                signed.encodedPath()
-                        + signed.encodedQueryParameters()
-                                .map(query -> "?" + query)
-                                .orElse(""));
-        signed.forEachHeader((name, values) -> head.headers().set(name, values));
-        return head;
+        return signer.sign(
+                request.method(),
+                request.key(),
+                request.query(),
+                request.headers(),
+                credentials.resolveCredentials(),
+                clock.instant());
     }
 
     private boolean correctsClock(Answer answer) {

@@ -1,12 +1,12 @@
 package tipfleet.storage.archive;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
-import static software.amazon.awssdk.http.SdkHttpMethod.GET;
-import static software.amazon.awssdk.http.SdkHttpMethod.HEAD;
-import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
