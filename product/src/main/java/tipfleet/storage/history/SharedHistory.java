@@ -17,6 +17,7 @@ import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.PeerSearch;
 import tipfleet.storage.search.RemoteSearch;
+import tipfleet.storage.search.SingleFlight;
 
 /** Searches a replica's sealed history: on its disk, at the owners, and in the archive. Any thread may use it. {@link HistoryJobs} keeps it. */
 public final class SharedHistory {
@@ -49,7 +50,7 @@ public final class SharedHistory {
                 archived,
                 catalogs,
                 timing,
-                peers,
+                new SingleFlight(peers),
                 () -> pressure.refillUrgent || pressure.isBehind(),
                 pressure::isOutgrown);
     }
