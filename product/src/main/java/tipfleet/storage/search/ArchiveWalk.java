@@ -3,6 +3,7 @@ package tipfleet.storage.search;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.Parallel;
@@ -101,28 +102,29 @@ final class ArchiveWalk extends RunWalk<IOException> {
         return fillFrom(batch) ? -1 : next;
     }
 
-    /** Takes the steps side by side, and returns whether the search has reached its limit. */
+    /** Takes the steps, with those in the archive side by side, and returns whether the search has reached its limit. */
     private boolean fillFrom(List<Step> steps) throws IOException {
-        for (var result :
-                steps.stream().map(each -> Parallel.start(each, this::take)).toList()) {
-            Parallel.await(result).stream().limit(search.limit() - found.size()).forEach(found::add);
+        List<CompletableFuture<List<RunEntry>>> results = new ArrayList<>();
+        int certain = found.size();
+        for (int i = 0; i < steps.size() && certain < search.limit(); i++) {
+            Step step = steps.get(i);
+            List<RunEntry> entries = new ArrayList<>();
+            Findings here = new Findings(entries, local.search(step.search(), catalog.shards(), entries));
+            certain += entries.size();
+            results.add(CompletableFuture.completedFuture(entries));
+            if (!here.complete(step.search())) {
+                results.add(Parallel.start(
+                        step.run().partOf(search.key().point()),
+                        part -> archived.find(part, catalog.shards(), here.rest(step.search()), deadlineNanos)));
+            }
+        }
+        for (var result : results) {
+            List<RunEntry> entries = Parallel.await(result);
+            found.addAll(entries.subList(0, Math.min(entries.size(), search.limit() - found.size())));
             if (found.size() == search.limit()) {
                 return true;
             }
         }
         return false;
-    }
-
-    private List<RunEntry> take(Step step) throws IOException {
-        List<RunEntry> entries = new ArrayList<>();
-        Findings here = new Findings(entries, local.search(step.search(), catalog.shards(), entries));
-        if (!here.complete(step.search())) {
-            entries.addAll(archived.find(
-                    step.run().partOf(search.key().point()),
-                    catalog.shards(),
-                    here.rest(step.search()),
-                    deadlineNanos));
-        }
-        return entries;
     }
 }
