@@ -21,13 +21,13 @@ final class TrainCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(
-            paramLabel = "ROLE",
-            arity = "0..1",
-            description = "replica or gateway.")
+    @Parameters(paramLabel = "ROLE", arity = "0..1", description = "replica or gateway.")
     private Role role = Role.REPLICA;
 
-    @Option(names = "--one-core", description = "Train for gateways with one core, which need a file of their own. It is implied on such a host.")
+    @Option(
+            names = "--one-core",
+            description =
+                    "Train for gateways with one core, which need a file of their own. It is implied on such a host.")
     private boolean oneCore;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Where to run a small fleet meanwhile.")

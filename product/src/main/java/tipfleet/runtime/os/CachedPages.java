@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class CachedPages implements AutoCloseable {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
+    private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final int CLOSED = Integer.MIN_VALUE;
@@ -42,6 +43,8 @@ public final class CachedPages implements AutoCloseable {
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call open", e);
         }
+        // A read that misses starts the disk. Next to a cached page it would otherwise fetch many that nobody wants.
+        advise(0, 0, POSIX_FADV_RANDOM);
     }
 
     /** Asks the kernel to fetch a range, and does not wait for it. It is advice: a refusal is ignored. */

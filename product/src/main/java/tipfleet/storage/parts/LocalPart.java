@@ -4,19 +4,26 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.OpenFiles;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartBytes;
+import tipfleet.storage.run.PartIndex;
 import tipfleet.storage.run.PartReader;
 
 /** A part on this disk. Any thread may use it. */
 public final class LocalPart {
     /** A look-up reads one block of the filter, and a few neighbouring entries of the directory. */
     private static final int LOOK_UP_CHUNK_BYTES = 512;
+    /** An event loop may be the one that copies it. */
+    private static final int LARGEST_RESIDENT_BYTES = 4 << 20;
 
     /** Something to do with the part's reader. */
     @FunctionalInterface
@@ -24,10 +31,15 @@ public final class LocalPart {
         void with(PartReader reader) throws IOException;
     }
 
+    private record Header(PartReader reader, PartIndex index) {}
+
     private final Part part;
     private final Path path;
     private final long fileBytes;
-    private volatile @Nullable PartReader firstReader;
+    private volatile @Nullable Header header;
+    /** A reader with the part's index in memory. Only this object's lock changes it. */
+    private volatile @Nullable PartReader resident;
+
     private volatile boolean deleted;
 
     public LocalPart(Part part, Path path, long fileBytes) {
@@ -48,20 +60,18 @@ public final class LocalPart {
         return DiskBudget.onDisk(fileBytes);
     }
 
-    /** Returns false if the part has been deleted. Throws {@link DamagedFileException} if its file is bad or gone. */
-    boolean read(OpenFiles<LocalPart> descriptors, Shards shards, Use use) throws IOException {
-        ChunkedBytes.Ranges file = (position, length) -> {
-            byte[] read = new byte[Math.clamp(fileBytes - position, 0, length)];
-            descriptors.read(this, position, read);
-            return read;
-        };
+    /**
+     * Returns false if the part has been deleted. Throws {@link DamagedFileException} if its file is bad or gone.
+     *
+     * @param memory the bytes that are left for indexes. A part that finds too few reads what it needs of its own each time
+     */
+    boolean read(OpenFiles<LocalPart> descriptors, Semaphore memory, Shards shards, Use use) throws IOException {
         try {
-            PartReader first = firstReader;
-            if (first == null) {
-                first = PartReader.open(part, shards, new ChunkedBytes(file));
-                firstReader = first;
-            }
-            use.with(first.through(new ChunkedBytes(LOOK_UP_CHUNK_BYTES, file)));
+            PartReader reader = resident;
+            use.with(
+                    reader != null
+                            ? reader
+                            : open((position, into) -> descriptors.read(this, position, into), memory, shards));
             return true;
         } catch (NoSuchFileException | IndexOutOfBoundsException e) {
             if (deleted) {
@@ -93,7 +103,35 @@ public final class LocalPart {
         }
     }
 
-    void markDeleted() {
+    synchronized void markDeleted(Semaphore memory) {
         deleted = true;
+        if (resident != null) {
+            resident = null;
+            memory.release(Objects.requireNonNull(header).index().sizeBytes());
+        }
+    }
+
+    private PartReader open(ByteSource file, Semaphore memory, Shards shards) throws IOException {
+        PartBytes chunks = new ChunkedBytes(LOOK_UP_CHUNK_BYTES, (position, length) -> {
+            byte[] read = new byte[Math.clamp(fileBytes - position, 0, length)];
+            file.read(position, read);
+            return read;
+        });
+        Header known = header;
+        if (known == null) {
+            known = new Header(PartReader.open(part, shards, chunks), PartIndex.of(part, shards, chunks));
+            header = known;
+        }
+        int indexBytes = known.index().sizeBytes();
+        if (indexBytes > Math.min(LARGEST_RESIDENT_BYTES, memory.availablePermits())) {
+            return known.reader().through(chunks);
+        }
+        PartReader loaded = known.reader().through(known.index().load(file));
+        synchronized (this) {
+            if (resident == null && !deleted && memory.tryAcquire(indexBytes)) {
+                resident = loaded;
+            }
+        }
+        return loaded;
     }
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -61,6 +62,10 @@ public final class LocalRuns implements AutoCloseable {
 
     private final Path folder;
     private final OpenFiles<LocalPart> descriptors;
+    /** The bytes that are left for parts' filters and directories, which are 1 to 4% of their files. A small machine gives 200 MiB. */
+    private final Semaphore indexMemory =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 5, 0, Integer.MAX_VALUE));
+
     private volatile Map<Index, Held[]> byKind = Map.of();
     private final Map<Part, LocalPart> all = new ConcurrentHashMap<>();
     private final Queue<LocalPart> damaged = new ConcurrentLinkedQueue<>();
@@ -204,7 +209,7 @@ public final class LocalRuns implements AutoCloseable {
                             .filter(other -> !other.run().equals(held.run()))
                             .toArray(Held[]::new));
         }
-        part.markDeleted();
+        part.markDeleted(indexMemory);
         try {
             Files.deleteIfExists(part.path());
             descriptors.forget(part);
@@ -290,7 +295,7 @@ public final class LocalRuns implements AutoCloseable {
 
     private boolean read(LocalPart part, Shards shards, LocalPart.Use use) {
         try {
-            return part.read(descriptors, shards, use);
+            return part.read(descriptors, indexMemory, shards, use);
         } catch (IOException e) {
             if (e instanceof DamagedFileException) {
                 markDamaged(part, e);
@@ -329,10 +334,12 @@ public final class LocalRuns implements AutoCloseable {
     }
 
     private @Nullable Held held(SortedRun run) {
-        return Stream.of(heldRuns(run.kind()))
-                .filter(held -> held.run().equals(run))
-                .findFirst()
-                .orElse(null);
+        for (Held held : heldRuns(run.kind())) {
+            if (held.run().equals(run)) {
+                return held;
+            }
+        }
+        return null;
     }
 
     private static String fileName(Part part) {

@@ -118,6 +118,24 @@ class PartFormatTest {
         assertThat(reads.stream().mapToInt(Integer::intValue).sum()).isLessThan(file.length);
     }
 
+    @Test
+    void withItsIndexInMemoryAPartIsReadOnlyForKeysThatItHas() throws IOException {
+        byte[] file = write(RunPolicy.DEFAULT);
+        List<Integer> reads = new ArrayList<>();
+        PartBytes resident = PartIndex.of(PART, SHARDS, bytes(file)).load(bytes(file, reads::add));
+        PartReader reader = PartReader.open(PART, SHARDS, resident);
+
+        for (int account = 0; account < 2 * ACCOUNTS; account++) {
+            List<RunEntry> found = new ArrayList<>();
+            RunKey key = RunKey.of(SHARDS, new Address(0, 0, account));
+            reads.clear();
+            reader.find(new Search(Indexes.HISTORY, key, ScanRange.down(139, 100, 1000)), found);
+
+            assertThat(found).isEqualTo(find(file, account));
+            assertThat(reads.isEmpty()).isEqualTo(account >= ACCOUNTS);
+        }
+    }
+
     private static int count(RunCursor cursor) throws IOException {
         int count = 0;
         while (cursor.next()) {
