@@ -170,6 +170,7 @@ public final class Network {
         Map<String, Consumer<Channel>> services = new HashMap<>();
         offers.forEach(offer -> services.put(offer.service().name(), accepting(offer)));
         return bind(loops, port, channel -> {
+            Transport.retransmitSoon(channel);
             credentials.channels().accept(channel, ClientAuth.REQUIRE);
             channel.pipeline().addLast(Handshake.listening(this, services));
         });
@@ -180,6 +181,7 @@ public final class Network {
         requireRole(service.diallers());
         Consumer<Channel> setup = service.diallingEnd(handler);
         return keepConnected(loops, to, channel -> {
+            Transport.retransmitSoon(channel);
             credentials.channels().connect(channel, to, peer -> peer.role().isAmong(Set.of(service.listener())));
             channel.pipeline().addLast(Handshake.dialling(this, service.name(), setup));
         });
@@ -202,6 +204,7 @@ public final class Network {
 
     /** Like {@link #listenInTheClear}, for one open connection that began in another protocol. */
     public void acceptUpgraded(Channel channel, String service, Consumer<Channel> setup) {
+        Transport.retransmitSoon(channel);
         channel.pipeline()
                 .addLast(Handshake.listening(this, Map.of(service, setup)))
                 .fireChannelActive();
@@ -210,10 +213,10 @@ public final class Network {
     /** The other end of {@link #acceptUpgraded}. Each connection's {@code upgrade} handler speaks first. */
     public Dialer dialUpgraded(
             EventLoop loop, Endpoint to, Supplier<ChannelHandler> upgrade, String service, Consumer<Channel> setup) {
-        return keepConnected(
-                loop,
-                to,
-                channel -> channel.pipeline().addLast(upgrade.get(), Handshake.dialling(this, service, setup)));
+        return keepConnected(loop, to, channel -> {
+            Transport.retransmitSoon(channel);
+            channel.pipeline().addLast(upgrade.get(), Handshake.dialling(this, service, setup));
+        });
     }
 
     private <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {

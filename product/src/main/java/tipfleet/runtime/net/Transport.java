@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -17,6 +18,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
@@ -36,6 +38,9 @@ import tipfleet.runtime.os.LowPriority;
 
 /** The one place that names Netty's transport and socket options. */
 public final class Transport {
+    static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
+
+    private static final int SHORTEST_RETRANSMISSION_MICROS = 10_000;
     private static final int BACKLOG = 4096;
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
@@ -155,6 +160,18 @@ public final class Transport {
     public static void limitUnsent(Channel connection, int bytes) {
         if (connection.isOpen()) {
             connection.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) bytes);
+        }
+    }
+
+    /**
+     * Has a lost packet sent again after 10 ms beyond the round trip, and not TCP's usual 200, for which everything behind it waits. Both
+     * ends must ask for it, since it also shortens the delay of acknowledgements.
+     */
+    public static void retransmitSoon(Channel connection) {
+        try {
+            connection.config().setOption(TCP_RTO_MIN_US, SHORTEST_RETRANSMISSION_MICROS);
+        } catch (ChannelException _) {
+            // The connection has ended, or Linux is older than 6.15.
         }
     }
 
