@@ -161,11 +161,12 @@ final class ReplicaChooser {
             ReplicaLink link = betterOfTwo(replicas.openIn(cell), this::isWarm);
             link = link != null ? link : betterOfTwo(replicas.openNear(), this::isWarm);
             link = link != null ? link : betterOfTwo(replicas.open(), this::isWarm);
+            link = link != null ? link : betterOfTwo(replicas.openNear(), this::keepsUp);
             link = link != null ? link : betterOfTwo(replicas.open(), this::keepsUp);
             return link != null || !needed ? link : leastLoaded(replicas.open(), each -> each);
         }
 
-        /** An owner that has room comes before a replica that would pass part of the work on to it. That one must have time to spare. */
+        /** Any other replica passes part of the work on to an owner, so it helps only with a hot key, or if no owner can be asked. */
         @Nullable
         ReplicaLink ownerOf(int shard) {
             List<String> owners = share.owners().of(shard);
@@ -173,12 +174,13 @@ final class ReplicaChooser {
                     first(owners, owner -> share.owners().cellOf(owner.replicaId()) == cell && isWarm(owner));
             link = link != null ? link : first(owners, owner -> replicas.isNear(owner) && isWarm(owner));
             link = link != null ? link : first(owners, this::isWarm);
+            link = link != null ? link : first(owners, owner -> replicas.isNear(owner) && keepsUp(owner));
             link = link != null ? link : first(owners, this::keepsUp);
             if (link != null) {
                 return link;
             }
             ReplicaLink behind = leastLoaded(owners, replicas::openTo);
-            if (behind != null && (behind.hasRoom() || replicas.isSaturated())) {
+            if (behind != null && (behind.hasRoom() || !replicas.hasTimeToSpare())) {
                 return needed ? behind : null;
             }
             link = standIn(shard, this::keepsUp);

@@ -14,6 +14,7 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.serving.gateway.ShareDealer.Health;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
+import tipfleet.serving.query.CostClass;
 
 /**
  * One event loop's links to the replicas of the gateway's share. That loop owns it, so a call never changes threads. Any
@@ -57,6 +58,7 @@ final class ReplicaPool implements AutoCloseable {
     private final Map<String, ReplicaLink> openById = new HashMap<>();
     private int bestCallsPerSecond = 1;
     private boolean saturated;
+    private boolean timeToSpare;
     private LedgerStatus ledger = LedgerStatus.FOLLOWED;
 
     private int level = FeatureLevel.BASE;
@@ -113,6 +115,11 @@ final class ReplicaPool implements AutoCloseable {
     /** Whether calls were waiting at every link, so that it is no use searching for a better one. */
     boolean isSaturated() {
         return saturated;
+    }
+
+    /** Whether most links had room, and had refused no look-up lately. */
+    boolean hasTimeToSpare() {
+        return timeToSpare;
     }
 
     /** The part of a full load that the replica should get. A new process is several times slower until its code is compiled. */
@@ -211,6 +218,7 @@ final class ReplicaPool implements AutoCloseable {
         int unconnected = 0;
         int dialling = 0;
         int withRoom = 0;
+        int atEase = 0;
         int waiting = 0;
         bestCallsPerSecond = 1;
         for (ReplicaLink link : links) {
@@ -223,6 +231,7 @@ final class ReplicaPool implements AutoCloseable {
                 openById.put(link.replicaId(), link);
                 openByCell.get(share.owners().cellOf(link.replicaId())).add(link);
                 withRoom += link.hasRoom() ? 1 : 0;
+                atEase += link.hasRoom() && !link.isResting(CostClass.POINT, nowNanos) ? 1 : 0;
                 waiting += link.queued();
                 bestCallsPerSecond = Math.max(bestCallsPerSecond, link.bestCallsPerSecond());
             } else if (link.ageNanos(nowNanos) < DIALLING_NANOS) {
@@ -243,6 +252,7 @@ final class ReplicaPool implements AutoCloseable {
         serving = open.size();
         queued = waiting;
         saturated = withRoom == 0;
+        timeToSpare = 2 * atEase > open.size();
         if (open.isEmpty()) {
             noneServedNanos = nowNanos;
         } else {
