@@ -1,12 +1,14 @@
 package tipfleet.runtime.os;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much processor time this machine has to spare, for work that can wait. A low priority does not do the same job,
+ * How much processor time this machine or container has to spare, for work that can wait. A low priority does not do the same job,
  * since what the kernel and the hypervisor spend on a thread's packets has no priority. Any thread may ask.
  */
 public final class Headroom {
@@ -17,7 +19,16 @@ public final class Headroom {
     /** A small core moves 150 to 250 MB a second, so a transfer at this rate leaves about half of what was idle. */
     private static final long BYTES_PER_IDLE_CORE_SECOND = 150_000_000;
 
+    private static final double FULL_UNDER_IDLE = 0.15;
+
+    /** On a small virtual machine, a process's packets and reads can cost several times as much as its own threads. */
+    private static final double LEAST_OWN_SHARE = 0.125;
+
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
     private static @Nullable ProcessorTime before;
+    private static double ownShare;
     private static long beforeNanos;
     private static double idleShare = 1;
 
@@ -28,13 +39,21 @@ public final class Headroom {
         return (long) (idleShare() * Runtime.getRuntime().availableProcessors() * BYTES_PER_IDLE_CORE_SECOND);
     }
 
+    /** Whether there is hardly any to spare, and this process's own work is a large part of the cause. */
+    public static synchronized boolean isFull() {
+        return idleShare() < FULL_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
+    }
+
     /** From 0 to 1, over the last period that has ended. Periods end only at calls, so a rare caller gets a long mean. */
     public static synchronized double idleShare() {
         long nowNanos = System.nanoTime();
         if (before == null || nowNanos - beforeNanos >= PERIOD_NANOS) {
             try {
                 ProcessorTime now = ProcessorTime.now();
-                idleShare = before == null ? 1 : now.idleShareSince(before);
+                // Under a container's quota, the JDK gives these as parts of the quota.
+                double unused = 1 - Math.max(0, SYSTEM.getCpuLoad());
+                ownShare = SYSTEM.getProcessCpuLoad();
+                idleShare = before == null ? 1 : Math.min(unused, now.idleShareSince(before));
                 before = now;
                 beforeNanos = nowNanos;
             } catch (IOException e) {

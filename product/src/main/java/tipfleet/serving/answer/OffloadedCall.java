@@ -50,6 +50,9 @@ final class OffloadedCall extends ReadMeter {
     private final Recipient recipient;
     private final Owner owner;
 
+    /** Null if the call may ask other machines. Otherwise this takes it over on the loop once it needs to. */
+    private final @Nullable Runnable awaitTurn;
+
     private final long cheapDeadlineNanos;
     private volatile @Nullable Turn turn;
     private volatile boolean decided;
@@ -64,7 +67,9 @@ final class OffloadedCall extends ReadMeter {
             Admitted admitted,
             Recipient recipient,
             long cheapDeadlineNanos,
+            @Nullable Runnable awaitTurn,
             Owner owner) {
+        this.awaitTurn = awaitTurn;
         this.cheapDeadlineNanos = cheapDeadlineNanos;
         this.source = source;
         this.loop = loop;
@@ -139,10 +144,14 @@ final class OffloadedCall extends ReadMeter {
             charged((long) RPC_BODY_WEIGHT * call.body().length());
             CallOutcome outcome = mayWait
                     ? SlowReads.allow(() -> waitDeadlineNanos(running), () -> measure(this::read))
-                    : measure(this::read);
+                    : awaitTurn == null ? measure(this::read) : SlowReads.onlyHere(() -> measure(this::read));
             end(outcome.answer(), () -> recipient.answered(outcome.tip(), outcome.answer()));
         } catch (NotCoveredException _) {
-            runOn(source.waiters);
+            if (awaitTurn == null) {
+                runOn(source.waiters);
+            } else {
+                handBack(awaitTurn);
+            }
         } catch (CostlyCallException _) {
             runOn(source.costly);
         } catch (CancellationException _) {
@@ -172,15 +181,28 @@ final class OffloadedCall extends ReadMeter {
 
     private void end(@Nullable Answer answer, Runnable tell) {
         admitted.close();
-        Loops.offer(loop, () -> {
-            owner.ended(this, answer);
-            if (hung) {
-                source.hungReads.decrementAndGet();
-            }
-            if (!decided) {
-                decided = true;
-                tell.run();
+        Loops.offer(loop, () -> leave(answer, tell));
+    }
+
+    private void handBack(Runnable takeOver) {
+        boolean taken = Loops.offer(loop, () -> {
+            try (admitted) {
+                leave(null, takeOver);
             }
         });
+        if (!taken) {
+            admitted.close();
+        }
+    }
+
+    private void leave(@Nullable Answer answer, Runnable decide) {
+        owner.ended(this, answer);
+        if (hung) {
+            source.hungReads.decrementAndGet();
+        }
+        if (!decided) {
+            decided = true;
+            decide.run();
+        }
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.ColdReadException;
 import tipfleet.runtime.os.PageCache;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.HistoryLimit;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.Workers;
@@ -24,6 +25,7 @@ import tipfleet.serving.query.HistoryRead;
 import tipfleet.serving.query.Read;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.search.NotCoveredException;
+import tipfleet.storage.search.SlowReads;
 import tipfleet.storage.store.Snapshot;
 
 /**
@@ -51,12 +53,14 @@ final class SnapshotAnswers {
     private final PageCache pageCache = new PageCache();
     private final LoopMeter meter = new LoopMeter();
     private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
+    private final HistoryQueue oldHistory;
     private boolean sweepScheduled;
 
-    SnapshotAnswers(SnapshotSource source, EventLoop loop) {
+    SnapshotAnswers(SnapshotSource source, EventLoop loop, HistoryLimit limit) {
         this.source = source;
         this.loop = loop;
         cache = new AnswerCache<>(source.cores);
+        oldHistory = new HistoryQueue(loop, limit);
     }
 
     /** The gate must have decided after the call had arrived. The caller keeps its pin. */
@@ -90,17 +94,28 @@ final class SnapshotAnswers {
     /** Frees the cache. Nothing may be answered afterwards. */
     void release() {
         cache.release();
+        oldHistory.release();
     }
 
     private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, long deadlineNanos, int arrivalsLeft) {
         CallOutcome outcome;
         try {
             meter.readBytes = 0;
-            outcome = pageCache.only(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
+            outcome = oldHistory.admits(recipient)
+                    ? read(call, admitted)
+                    : SlowReads.onlyHere(() -> read(call, admitted));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
-            if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {
-                retryAfter(arrival, call, admitted, recipient, deadlineNanos, arrivalsLeft - 1);
+            if (!oldHistory.admits(recipient)) {
+                awaitTurn(call, admitted, recipient, deadlineNanos);
+            } else if (arrival != null && arrivalsLeft > 0) {
+                retryAfter(
+                        arrival,
+                        call,
+                        pinned(admitted),
+                        oldHistory.counted(recipient),
+                        deadlineNanos,
+                        arrivalsLeft - 1);
             } else {
                 offload(source.waiters, call, admitted, recipient, deadlineNanos);
             }
@@ -121,6 +136,26 @@ final class SnapshotAnswers {
         deliver(recipient, outcome.tip(), outcome.answer());
     }
 
+    private CallOutcome read(Call call, Admitted admitted) {
+        return pageCache.only(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
+    }
+
+    private static Admitted pinned(Admitted admitted) {
+        if (!admitted.snapshot().tryRetain()) {
+            throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
+        }
+        return admitted;
+    }
+
+    private void awaitTurn(Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
+        oldHistory.add(
+                call,
+                pinned(admitted),
+                recipient,
+                deadlineNanos,
+                counted -> tryOnLoop(call, admitted, counted, deadlineNanos, MOST_ARRIVALS));
+    }
+
     /** Takes over a pin. */
     private void retryAfter(
             CompletableFuture<?> arrival,
@@ -138,9 +173,9 @@ final class SnapshotAnswers {
                     if (!timeout.cancel(false)) {
                         return;
                     }
-                    if (failure != null) {
+                    if (failure != null || !recipient.isWaiting()) {
                         recipient.refused(Refusals.NO_HISTORY);
-                    } else if (recipient.isWaiting()) {
+                    } else {
                         tryOnLoop(call, admitted, recipient, deadlineNanos, arrivalsLeft);
                     }
                 }
@@ -168,11 +203,17 @@ final class SnapshotAnswers {
     }
 
     private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
-        if (!admitted.snapshot().tryRetain()) {
-            throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
-        }
-        OffloadedCall job =
-                new OffloadedCall(source, loop, call, admitted, recipient, deadlineNanos, (ended, answer) -> {
+        boolean mayAsk = oldHistory.admits(recipient);
+        Runnable awaitTurn = mayAsk ? null : () -> awaitTurn(call, admitted, recipient, deadlineNanos);
+        OffloadedCall job = new OffloadedCall(
+                source,
+                loop,
+                call,
+                pinned(admitted),
+                mayAsk ? oldHistory.counted(recipient) : recipient,
+                deadlineNanos,
+                awaitTurn,
+                (ended, answer) -> {
                     offloaded.remove(ended);
                     if (answer != null) {
                         remember(call, admitted, answer);

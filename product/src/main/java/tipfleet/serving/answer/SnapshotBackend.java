@@ -12,7 +12,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.CallQueue;
+import tipfleet.serving.admission.HistoryLimit;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -41,7 +43,7 @@ public final class SnapshotBackend implements Backend {
         this.source = source;
         this.gate = source.gate;
         this.loop = loop;
-        this.answers = new SnapshotAnswers(source, loop);
+        this.answers = new SnapshotAnswers(source, loop, new HistoryLimit(Headroom::isFull, System.nanoTime()));
         // Here an early refusal would take its time from the answers.
         this.queue = new CallQueue<>(queueDelay.toNanos(), 0);
     }

@@ -16,7 +16,8 @@ public final class ArchiveTurns {
     /** A read of the archive takes a millisecond of a small core, so more would gain nothing. */
     private static final int AT_ONCE = 32;
 
-    private static final int AT_ONCE_WHILE_YIELDING = 4;
+    /** Enough for a replica's 400 reads a second at the peak, so that yielding costs no answers unless the archive is slow. */
+    private static final int AT_ONCE_WHILE_YIELDING = 16;
 
     private final Semaphore permits = new Semaphore(AT_ONCE, true);
     private final BooleanSupplier yielding;

@@ -117,6 +117,7 @@ public final class RemoteSearch {
         if (holders.isEmpty() || (search.range().ascending() && catalogs.level() == FeatureLevel.BASE)) {
             return here;
         }
+        SlowReads.requireOwners();
         CompletableFuture<Findings> answer = (spared == null
                         ? peers.ask(holders, rest)
                         : askAbove(spared, holders, rest))

@@ -48,7 +48,7 @@ class RemoteSearchTest {
             Catalog.EMPTY.with(SEGMENT, SHARDS, RunPolicy.DEFAULT.cut(SEGMENT, SHARDS, true, true));
 
     @ParameterizedTest
-    @CsvSource({"false,32", "true,4"})
+    @CsvSource({"false,32", "true,16"})
     void aSaturatedArchiveGetsFewSearchesAndFewerWhileTheirPartsAreDownloaded(
             boolean repairing, long admitted, @TempDir Path folder) throws IOException {
         FakeObjectStore bucket = new FakeObjectStore();

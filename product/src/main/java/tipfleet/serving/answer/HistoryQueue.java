@@ -1,0 +1,174 @@
+package tipfleet.serving.answer;
+
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.CallQueue;
+import tipfleet.serving.admission.HistoryLimit;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.query.CostClass;
+
+/**
+ * Keeps one loop's calls for old history within their {@link HistoryLimit}. The others wait here, before they have asked anything of
+ * another machine. Calls that this disk can answer never do, so in an overload they go first. That loop owns it.
+ */
+final class HistoryQueue {
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A refusal costs the same whenever it is made, and an early one leaves time to ask another replica. */
+    private static final int EARLY_REFUSALS = 16;
+
+    /** A call that has less time left is not begun. */
+    private static final long NEEDED_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final long EXPIRY_MILLIS = 25;
+
+    private final EventLoop loop;
+    private final HistoryLimit limit;
+    private final CallQueue<Queued> queue = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
+    private int running;
+    private boolean expiryDue;
+
+    HistoryQueue(EventLoop loop, HistoryLimit limit) {
+        this.loop = loop;
+        this.limit = limit;
+    }
+
+    /** Whether that call may ask owners and the archive. */
+    boolean admits(Recipient recipient) {
+        return recipient instanceof Counted || (queue.isEmpty() && running < limit.calls());
+    }
+
+    /** The recipient of an admitted call, which then counts from its first wait elsewhere. It must be given an outcome. */
+    Recipient counted(Recipient recipient) {
+        return recipient instanceof Counted ? recipient : new Counted(recipient);
+    }
+
+    /** Starts the call in its turn, or refuses it. It takes over a pin, and keeps that until {@code start} has returned. */
+    void add(Call call, Admitted pin, Recipient recipient, long deadlineNanos, Consumer<Recipient> start) {
+        recipient.waitsElsewhere();
+        queue.add(new Queued(call, pin, recipient, deadlineNanos - NEEDED_NANOS, start), System.nanoTime());
+        scheduleExpiry();
+    }
+
+    void release() {
+        while (!queue.isEmpty()) {
+            queue.next().pin().close();
+        }
+    }
+
+    private void startWaiting() {
+        while (!queue.isEmpty() && running < limit.calls()) {
+            Queued next = queue.next();
+            try (Admitted _ = next.pin()) {
+                if (next.recipient().isWaiting()) {
+                    Counted counted = new Counted(next.recipient());
+                    counted.enter();
+                    next.start().accept(counted);
+                }
+            }
+        }
+    }
+
+    private void scheduleExpiry() {
+        if (!expiryDue && !queue.isEmpty()) {
+            expiryDue = true;
+            loop.schedule(this::expire, EXPIRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void expire() {
+        expiryDue = false;
+        queue.expire(System.nanoTime());
+        scheduleExpiry();
+        startWaiting();
+    }
+
+    private record Queued(
+            Call call, Admitted pin, Recipient recipient, long latestStartNanos, Consumer<Recipient> start)
+            implements CallQueue.Entry {
+        @Override
+        public CostClass cost() {
+            return call.cost();
+        }
+
+        @Override
+        public InetAddress client() {
+            return call.client();
+        }
+
+        @Override
+        public void expired() {
+            pin.close();
+            recipient.refused(Refusals.OVERLOADED);
+        }
+    }
+
+    private final class Counted implements Recipient {
+        private final Recipient recipient;
+        private boolean entered;
+        private boolean left;
+        private long sinceNanos;
+
+        Counted(Recipient recipient) {
+            this.recipient = recipient;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return recipient.isWaiting();
+        }
+
+        @Override
+        public void waitsElsewhere() {
+            if (!entered && !left) {
+                enter();
+                recipient.waitsElsewhere();
+            }
+        }
+
+        /** Costly calls have limits of their own. */
+        @Override
+        public void turnedCostly() {
+            leave();
+            recipient.turnedCostly();
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {
+            leave();
+            recipient.answered(tip, answer);
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            leave();
+            recipient.refused(refused);
+        }
+
+        void enter() {
+            entered = true;
+            sinceNanos = System.nanoTime();
+            running++;
+        }
+
+        private void leave() {
+            boolean counted = entered && !left;
+            left = true;
+            if (counted) {
+                running--;
+                long nowNanos = System.nanoTime();
+                limit.finished(nowNanos - sinceNanos, nowNanos);
+                if (!queue.isEmpty()) {
+                    // Later, since the next call would reuse this answer's body.
+                    Loops.offer(loop, HistoryQueue.this::startWaiting);
+                }
+            }
+        }
+    }
+}

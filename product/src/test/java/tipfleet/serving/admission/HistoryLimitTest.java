@@ -1,0 +1,50 @@
+package tipfleet.serving.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.protocol.Timing.MILLISECOND;
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test offers more calls than the limit lets in. */
+class HistoryLimitTest {
+    private boolean full = true;
+    private long now;
+    private final HistoryLimit limit = new HistoryLimit(() -> full, now);
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 300, 2000})
+    void fullMachineKeepsItsRateAndEndsCallsBeforeClientsAskAgain(int capacity) {
+        run(2, capacity, 60 * MILLISECOND);
+
+        LongSummaryStatistics took = run(10, capacity, 60 * MILLISECOND);
+
+        assertThat(took.getCount()).isGreaterThanOrEqualTo(10L * capacity);
+        assertThat(took.getMax()).isLessThan(250 * MILLISECOND);
+    }
+
+    @Test
+    void slowArchiveLimitsNothingOnceTheMachineHasTimeToSpare() {
+        run(5, 100, 60 * MILLISECOND);
+        assertThat(limit.calls()).isLessThan(25);
+
+        full = false;
+        run(10, 100_000, 500 * MILLISECOND);
+
+        assertThat(limit.calls()).isEqualTo(HistoryLimit.MOST);
+    }
+
+    private LongSummaryStatistics run(int seconds, int capacity, long archiveNanos) {
+        var took = new LongSummaryStatistics();
+        for (long end = now + seconds * SECOND; now < end; ) {
+            long nanos = Math.max(archiveNanos, limit.calls() * SECOND / capacity);
+            now += nanos / limit.calls();
+            limit.finished(nanos, now);
+            took.accept(nanos);
+        }
+        return took;
+    }
+}
