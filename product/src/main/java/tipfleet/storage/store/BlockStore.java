@@ -24,7 +24,6 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedMembers;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.FleetStanding;
-import tipfleet.storage.catalog.LogWitness.Testimony;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.disk.DiskFullException;
 import tipfleet.storage.disk.Eviction;
@@ -116,11 +115,12 @@ public final class BlockStore implements AutoCloseable {
         room = new WindowRoom(settler, files, uploader, staging, budget);
 
         // Sealed history.
-        standing = new FleetStanding(archive, this::testify);
+        LocalRuns runs = resources.add(new LocalRuns(folder.runs(), settings.openParts(), indexes));
+        standing = new FleetStanding(archive, new DiskWitness(keeper, runs)::about);
         ArchivedCatalogs catalogs =
                 new ArchivedCatalogs(archive, standing, sealedFile.get().catalog(), indexes);
         history = new SharedHistory(
-                resources.add(new LocalRuns(folder.runs(), settings.openParts(), indexes)),
+                runs,
                 new ArchivedRuns(archive, counters.archiveReads, readTurns),
                 catalogs,
                 () -> sealedFile.get().catalog(),
@@ -467,23 +467,6 @@ public final class BlockStore implements AutoCloseable {
             return entry == null || entry.abandoned() || !files.isStored(entry.block()) ? null : entry.block();
         } catch (NotCoveredException e) {
             return null;
-        }
-    }
-
-    /** Whether this disk shows that a final block's entry is in the fleet's log, or that it is not. */
-    private Testimony testify(Settled entry) {
-        Window window = keeper.window();
-        if (entry.sequence() >= window.catalog().settledCount()) {
-            return window.settledFrom(entry.sequence()).stream()
-                    .findFirst()
-                    .map(ours -> Testimony.of(ours.equals(entry)))
-                    .orElse(Testimony.CANNOT_SAY);
-        }
-        try {
-            return Testimony.of(entry.block().height() <= window.catalog().topHeight()
-                    && entry.equals(sealed.entryAt(entry.block().height())));
-        } catch (NotCoveredException e) {
-            return Testimony.CANNOT_SAY;
         }
     }
 
