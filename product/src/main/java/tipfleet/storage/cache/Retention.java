@@ -27,9 +27,12 @@ import tipfleet.storage.run.SortedRun;
  *
  * <ol>
  *   <li>recent headers, of {@link Rank#HEADERS};
- *   <li>the balances of this replica's shards, and the old headers and waiting hashes of which it is the first owner. These and the next three are {@link Rank#OWN_PARTS};
- *   <li>sharded parts of which it is the first owner, then the second, and so on, and then a host. Other balances count as a third owner's;
- *   <li>in the same order, those of the other bases, and then those of the runs behind a base;
+ *   <li>the balances of this replica's shards, and the old headers and waiting hashes of which it is the first owner. These and the next five are {@link Rank#OWN_PARTS};
+ *   <li>sharded parts of which it is the first owner, and then the second;
+ *   <li>its later copies of hashes and old headers;
+ *   <li>other owners' balances;
+ *   <li>the other parts of which it is the third owner, and so on, and then a host;
+ *   <li>by the same ranks, the other bases, and then the runs behind a base;
  *   <li>the headers in a run that begins with very old blocks, and ends with recent ones;
  *   <li>{@link Rank#SPARE_PARTS}.
  * </ol>
@@ -39,8 +42,13 @@ public final class Retention {
     public static final int EVERYONE = 1;
     public static final int FIRST_OWNER = 2;
     public static final int SPARE = Integer.MAX_VALUE;
-    /** Lacking them costs a hop. Lacking a second copy costs many reads of the archive for each search, once a zone is lost. */
-    private static final int OTHER_BALANCES = FIRST_OWNER + 2;
+    /** Lacking a second copy costs many reads of the archive for each search, once a zone is lost. */
+    private static final int SECOND_OWNER = FIRST_OWNER + 1;
+
+    /** From here on, lacking a part costs only a hop. These tiers are in the order of the hops that a gigabyte saves the standard mix. */
+    private static final int LATER_HASHES = SECOND_OWNER + 1;
+
+    private static final int OTHER_BALANCES = LATER_HASHES + 1;
 
     private static final int WIDE_HEADERS = SPARE - 1;
 
@@ -119,11 +127,19 @@ public final class Retention {
             case EVERYONE -> ownerRank(part) == Duties.NEVER ? OTHER_BALANCES : EVERYONE;
             case OWNERS -> {
                 int rank = ownerRank(part);
-                int best = isDense(part.run()) ? EVERYONE : FIRST_OWNER;
-                yield rank == Duties.NEVER || isUnsearched(part.run()) ? SPARE : best + BAND * band(part.run()) + rank;
+                yield rank == Duties.NEVER || isUnsearched(part.run())
+                        ? SPARE
+                        : ownerTier(part.run(), rank) + BAND * band(part.run());
             }
             case SPARE -> SPARE;
         };
+    }
+
+    private static int ownerTier(SortedRun run, int rank) {
+        if (isDense(run) || run.kind().isHashed()) {
+            return Math.min(LATER_HASHES, (isDense(run) ? EVERYONE : FIRST_OWNER) + rank);
+        }
+        return FIRST_OWNER + rank <= SECOND_OWNER ? FIRST_OWNER + rank : OTHER_BALANCES + rank;
     }
 
     /** Whether a base has all of the run's entries, so that the archive keeps the run only to rebuild that base. */

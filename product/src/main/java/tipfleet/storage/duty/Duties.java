@@ -206,8 +206,10 @@ public final class Duties {
         return kind.isSharded() || kind.rank() == DiskRank.EVERYONE;
     }
 
-    /** Every owner keeps its balances, so the one in this cell is asked first. */
+    /** Every owner keeps its balances and old headers, so the one in this cell is asked first. */
     private boolean isNearest(Index kind, String owner) {
-        return kind.rank() == DiskRank.EVERYONE && owners.cells() > 1 && owners.cellOf(owner) == owners.cellOf(self);
+        return (kind.rank() == DiskRank.EVERYONE || kind.source().rank() == DiskRank.HEADERS)
+                && owners.cells() > 1
+                && owners.cellOf(owner) == owners.cellOf(self);
     }
 }

@@ -57,6 +57,19 @@ class DutiesTest {
     }
 
     @Test
+    void anOldHeaderIsAskedOfItsOwnerInThisCellFirst() {
+        Owners all = Owners.of(ids(0, 400));
+        Duties asker = new Duties("replica-0", all, all.replicas());
+
+        assertThat(RUN.parts()
+                        .filter(part -> !all.of(Indexes.BLOCKS.base().shard(part.index()))
+                                .contains("replica-0"))
+                        .map(part -> all.cellOf(asker.holders(Indexes.BLOCKS.base(), part.firstPoint())
+                                .getFirst())))
+                .containsOnly(all.cellOf("replica-0"));
+    }
+
+    @Test
     void benchingMovesNoShard() {
         List<String> active = owners.replicas().subList(0, 15);
 
