@@ -3,6 +3,7 @@ package tipfleet.lab.aged;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.SlowReads;
 import tipfleet.storage.store.Snapshot;
@@ -25,6 +27,7 @@ final class AgeMeasurement {
     private static final Duration NO_DEADLINE = Duration.ofMinutes(5);
 
     private final SampledFleet fleet;
+    private final ComputedHistory history;
     private final RequestCounts requests;
     private final List<OldQueries.Kind> kinds;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -32,7 +35,8 @@ final class AgeMeasurement {
     AgeMeasurement(SampledFleet fleet, ComputedHistory history, RequestCounts requests) {
         this.fleet = fleet;
         this.requests = requests;
-        kinds = new OldQueries(history, fleet.hashSlot(), fleet.accountSlot()).kinds();
+        this.history = history;
+        kinds = new OldQueries(history, slot -> slot == fleet.hashSlot(), slot -> slot == fleet.accountSlot()).kinds();
     }
 
     /** The mean reads of one query, in all and by what they read. */
@@ -44,7 +48,7 @@ final class AgeMeasurement {
         for (OldQueries.Kind kind : kinds) {
             requests.clear();
             for (int i = 0; i < queries; i++) {
-                ask(kind, random, System.nanoTime() + NO_DEADLINE.toNanos());
+                ask(fleet.chooseOwner(random), kind, random, System.nanoTime() + NO_DEADLINE.toNanos());
             }
             Map<String, Long> reads = requests.reads();
             costs.add(new Cost(
@@ -56,6 +60,21 @@ final class AgeMeasurement {
                             .collect(Collectors.joining(", "))));
         }
         return costs;
+    }
+
+    /** For each kind of query, the searches at peers that it adds to 100 requests of the mix. Keys are of all the shards that a replica owns. */
+    Map<String, Double> peerSearches(int queries) {
+        AgedReplica replica = fleet.firstOwner();
+        Map<String, Double> searches = new LinkedHashMap<>();
+        for (OldQueries.Kind kind :
+                new OldQueries(history, replica.owns(Indexes.TRANSACTIONS), replica.owns(Indexes.HISTORY)).kinds()) {
+            long before = fleet.peerSearches();
+            for (int i = 0; i < queries && kind.percent() > 0; i++) {
+                ask(replica, kind, random, System.nanoTime() + NO_DEADLINE.toNanos());
+                searches.put(kind.name(), kind.percent() * (fleet.peerSearches() - before) / queries);
+            }
+        }
+        return searches;
     }
 
     /** Sends one replica's load, in an open loop. The requests that the window would answer are left out. */
@@ -76,15 +95,15 @@ final class AgeMeasurement {
 
     private boolean isRefused(OldQueries.Kind kind, RandomGenerator keys, long deadlineNanos) {
         try {
-            ask(kind, keys, deadlineNanos);
+            ask(fleet.chooseOwner(keys), kind, keys, deadlineNanos);
             return false;
         } catch (HistoryUnavailableException e) {
             return true;
         }
     }
 
-    private void ask(OldQueries.Kind kind, RandomGenerator keys, long deadlineNanos) {
-        try (Snapshot snapshot = fleet.chooseOwner(keys).pin()) {
+    private static void ask(AgedReplica replica, OldQueries.Kind kind, RandomGenerator keys, long deadlineNanos) {
+        try (Snapshot snapshot = replica.pin()) {
             if (!SlowReads.allow(deadlineNanos, () -> kind.isRight().test(snapshot, keys))) {
                 throw new IllegalStateException("a wrong answer: " + kind.name());
             }

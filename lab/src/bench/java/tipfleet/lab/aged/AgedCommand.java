@@ -226,6 +226,10 @@ final class AgedCommand implements Callable<Integer> {
                         warm.get(i).reads(),
                         warm.get(i).details());
             }
+            System.out.println("Searches at peers for 100 requests of the standard mix, if no key is in the window:");
+            measurement
+                    .peerSearches(queries)
+                    .forEach((kind, count) -> System.out.printf(Locale.ROOT, "  %-26s %8.1f%n", kind, count));
             System.out.println("Percent of a core for each idle task:");
             fleet.firstOwner()
                     .idleShares(IDLE_TIME)

@@ -11,13 +11,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.duty.TaskStep;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.search.PeerSearch;
@@ -80,6 +84,10 @@ final class AgedReplica implements AutoCloseable {
         skippedNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
         finish(task("seal"));
         finish(task("refill"));
+    }
+
+    IntPredicate owns(Index kind) {
+        return slot -> duties.rank(new Part(new SortedRun(kind, 0, 0, 0, Shards.SLOT_BITS), slot)) != Duties.NEVER;
     }
 
     Snapshot pin() {

@@ -2,6 +2,7 @@ package tipfleet.lab.aged;
 
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -38,10 +39,11 @@ final class OldQueries {
     private final PastPoints points;
     private final Derived derived;
     private final Popularity popularity;
-    private final int hashSlot;
-    private final int accountSlot;
+    private final IntPredicate hashSlot;
+    private final IntPredicate accountSlot;
 
-    OldQueries(ComputedHistory history, int hashSlot, int accountSlot) {
+    /** It draws only keys whose slots pass those tests. */
+    OldQueries(ComputedHistory history, IntPredicate hashSlot, IntPredicate accountSlot) {
         this.history = history;
         this.hashSlot = hashSlot;
         this.accountSlot = accountSlot;
@@ -54,8 +56,11 @@ final class OldQueries {
     /** The standard mix has no past balance, and draws its pages' accounts by popularity. */
     List<Kind> kinds() {
         return List.of(
+                new Kind("balance", 18, (at, random) -> hasState(at, popularAccount(random), past.topHeight())),
                 new Kind(
-                        "balance", 18 + 2 * 20, (at, random) -> hasState(at, popularAccount(random), past.topHeight())),
+                        "one of 20 balances",
+                        2 * 20,
+                        (at, random) -> hasState(at, popularity.draw(random, 0), past.topHeight())),
                 new Kind(
                         "page of any account",
                         11,
@@ -80,7 +85,7 @@ final class OldQueries {
         do {
             height = height(random);
             row = random.nextInt(history.settings.meanPayments());
-        } while (Shards.slot(points.ofPayment(height, row)) != hashSlot);
+        } while (!hashSlot.test(Shards.slot(points.ofPayment(height, row))));
         StoredTransaction expected = transaction(height, row);
         return expected.equals(snapshot.transaction(expected.transaction().hash()));
     }
@@ -135,9 +140,9 @@ final class OldQueries {
         return new Hash(random.nextLong(), random.nextLong(), 0, 0);
     }
 
-    private static <K> K draw(Supplier<K> keys, ToLongFunction<K> point, int slot) {
+    private static <K> K draw(Supplier<K> keys, ToLongFunction<K> point, IntPredicate slot) {
         return Stream.generate(keys)
-                .filter(key -> Shards.slot(point.applyAsLong(key)) == slot)
+                .filter(key -> slot.test(Shards.slot(point.applyAsLong(key))))
                 .findFirst()
                 .orElseThrow();
     }

@@ -1,6 +1,7 @@
 package tipfleet.lab.aged;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,16 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tipfleet.lab.synthetic.PastPoints;
 import tipfleet.lab.synthetic.SyntheticName;
+import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.blockfile.Fields;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.RunEntry;
@@ -33,7 +38,7 @@ import tipfleet.storage.search.Findings;
  * Two replicas of a large fleet, whose disks would not all fit one machine. They share a shard of hashes and one of accounts. One is
  * the first owner of both, and of as many other shards as any replica is. Queries are about those two shards' keys.
  *
- * <p>The other replicas answer nothing, except about headers. They have their shards of those if these two have theirs.
+ * <p>The other replicas answer nothing, except about balances and headers. They have their headers if these two have theirs.
  */
 final class SampledFleet implements AutoCloseable {
     private record Pair(String first, String other, int hashSlot, int accountSlot) {}
@@ -42,6 +47,8 @@ final class SampledFleet implements AutoCloseable {
     private final Owners owners;
     private final Pair pair;
     private final Map<String, AgedReplica> replicas = new HashMap<>();
+    private final LongAdder peerSearches = new LongAdder();
+    private final PastPoints points;
     private volatile boolean ownersHaveHeaders;
 
     SampledFleet(Path folder, ComputedHistory history, Archive archive, int size, long budgetBytes) throws IOException {
@@ -49,6 +56,7 @@ final class SampledFleet implements AutoCloseable {
         owners =
                 Owners.of(IntStream.range(0, size).mapToObj(i -> "replica-" + i).toList());
         pair = choosePair();
+        points = new PastPoints(history.settings);
         for (String id : List.of(pair.first(), pair.other())) {
             replicas.put(
                     id,
@@ -69,6 +77,11 @@ final class SampledFleet implements AutoCloseable {
 
     AgedReplica firstOwner() {
         return replicas.get(pair.first());
+    }
+
+    /** How often the two have turned to their peers. */
+    long peerSearches() {
+        return peerSearches.sum();
     }
 
     int hashSlot() {
@@ -120,7 +133,11 @@ final class SampledFleet implements AutoCloseable {
     }
 
     private CompletableFuture<Findings> ask(List<String> ids, Search search) {
+        peerSearches.increment();
         Findings found = Findings.none(search);
+        if (search.kind().equals(Indexes.BALANCES)) {
+            found = new Findings(List.of(balance(search)), -1);
+        }
         if (ownersHaveHeaders
                 && search.kind().equals(Indexes.BLOCKS)
                 && !Collections.disjoint(
@@ -136,6 +153,15 @@ final class SampledFleet implements AutoCloseable {
             }
         }
         return CompletableFuture.completedFuture(found);
+    }
+
+    private RunEntry balance(Search search) {
+        long top = history.catalog.topHeight();
+        Account account = history.blocks.account(
+                points.accountAt(points.accountRankNear(search.key().point())), top);
+        ByteBuffer state = ByteBuffer.allocate(Fields.stateSize(account));
+        Fields.putState(state, account);
+        return new RunEntry(top, 0, Bytes.wrap(state.array()));
     }
 
     private Optional<RunEntry> blockRecord(Search search) {
