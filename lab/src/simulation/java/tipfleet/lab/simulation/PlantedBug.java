@@ -64,10 +64,7 @@ enum PlantedBug {
             replica("ReplicaSession", "|| chain.isCrossing()", "|| chain.blocks().isEmpty()"),
             replica("ReplicaSession", "if (chain.isCrossing())", "if (false)")),
     LATE_REQUEST_REWINDS(
-            "P2",
-            RewindTrial.class,
-            new Edit("protocol.chain.RewindRules", "|| !namesHead(chain, terms)", ""),
-            new Edit("protocol.chain.RewindRules", "&& secured.tip().equals(tip.block().hash())", "")),
+            "P2", RewindTrial.class, new Edit("protocol.chain.RewindRules", "|| !namesHead(chain, terms)", "")),
     TIP_MOVES_AFTER_THE_READ_BACK(
             "P5",
             RewindTrial.class,

@@ -98,10 +98,13 @@ final class RewindTrial implements Trial {
             goOn();
         }
 
+        /** The tip is held, so only the head shows that the request is late. */
         private void sendLateRequest() {
             BlockInfo end = world.ledger.branch(below(world.ledger.head()), 30).getLast();
             FromFeed late = request(end);
-            goOn();
+            world.replicas.forEach(replica -> replica.importer.stall());
+            world.ledger.extend();
+            scheduler.runUntil(world.ledger::isRegistered, 10 * SECOND);
             world.ledger.send(late);
             scheduler.runFor(SECOND);
             require(raft.chain().rewind() == null, "P2 late posts", "a late request has started a rewind");
