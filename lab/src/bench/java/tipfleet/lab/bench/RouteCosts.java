@@ -36,6 +36,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.runtime.net.Mappers;
+import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.Wire;
 import tipfleet.serving.websocket.ClientFrames;
 import tipfleet.storage.blockjson.BlockJson;
@@ -48,8 +49,8 @@ import tools.jackson.databind.JsonNode;
 final class RouteCosts {
     private static final int ETHEREUM_BLOCKS = 60;
     private static final int ROUNDS = 3;
-    private static final int CONNECTIONS = 4;
-    private static final int PIPELINED = 16;
+    private static final int THREADS = 4;
+    private static final int CONNECTIONS_A_THREAD = 16;
     private static final int LARGE_BYTES = 64 << 10;
     private static final Duration TURN = Duration.ofMillis(800);
     private static final HttpClient HTTP =
@@ -102,7 +103,8 @@ final class RouteCosts {
         double[][] micros = new double[servers.size()][ROUNDS];
         for (int i = 0; i < servers.size(); i++) {
             try (Client client = new Client(kind, servers.get(i))) {
-                String first = client.ask(1).getFirst();
+                client.send();
+                String first = client.read();
                 sizes[i] = first.contains("\"error\"") || first.contains("NOTOK") ? 0 : first.length();
             }
         }
@@ -129,11 +131,18 @@ final class RouteCosts {
         long endNanos = System.nanoTime() + TURN.toNanos();
         Callable<Integer> client = () -> {
             int answers = 0;
-            try (Client connection = new Client(kind, server)) {
+            try (Resources open = new Resources()) {
+                List<Client> clients = new ArrayList<>();
+                while (clients.size() < (large ? 1 : CONNECTIONS_A_THREAD)) {
+                    clients.add(open.add(new Client(kind, server)));
+                }
                 do {
-                    answers += (int) connection.ask(large ? 1 : PIPELINED).stream()
-                            .filter(body -> !body.isEmpty())
-                            .count();
+                    for (Client each : clients) {
+                        each.send();
+                    }
+                    for (Client each : clients) {
+                        answers += each.read().isEmpty() ? 0 : 1;
+                    }
                 } while (System.nanoTime() < endNanos);
             }
             return answers;
@@ -141,7 +150,7 @@ final class RouteCosts {
         long cpuNanos = server.cpuNanos();
         int answers = 0;
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Integer> each : clients.invokeAll(Collections.nCopies(large ? 1 : CONNECTIONS, client))) {
+            for (Future<Integer> each : clients.invokeAll(Collections.nCopies(large ? 1 : THREADS, client))) {
                 answers += each.get();
             }
         }
@@ -207,6 +216,12 @@ final class RouteCosts {
         kinds.rpc("eth_getBlockByNumber", ", large, hashes", first + ",false");
         kinds.rpc("eth_getBlockByNumber", ", large, transactions", first + ",true");
         kinds.rpc("eth_getBlockReceipts", ", large", first);
+        kinds.post(
+                "`eth_getTransactionReceipt`, batch of a block's 200",
+                blocks.getLast().transactions().stream()
+                        .map(each -> call("eth_getTransactionReceipt", "'" + each.hash() + "'"))
+                        .toList()
+                        .toString());
         return kinds.all;
     }
 
@@ -301,7 +316,7 @@ final class RouteCosts {
             }
         }
 
-        private void post(String name, String body) {
+        void post(String name, String body) {
             add(name, false, body, filled -> Wire.post("/rpc", filled));
         }
 
@@ -335,17 +350,14 @@ final class RouteCosts {
             }
         }
 
-        /** Sends so many requests at once, and returns the bodies. That of a refusal is empty. */
-        List<String> ask(int count) throws IOException {
-            wire.send(ThreadLocalRandom.current()
-                    .ints(count, 0, kind.requests().size())
-                    .mapToObj(kind.requests()::get)
-                    .collect(Collectors.joining()));
-            List<String> bodies = new ArrayList<>();
-            while (bodies.size() < count) {
-                bodies.add(kind.webSocket() ? message() : body());
-            }
-            return bodies;
+        void send() throws IOException {
+            wire.send(kind.requests()
+                    .get(ThreadLocalRandom.current().nextInt(kind.requests().size())));
+        }
+
+        /** The body, which is empty for a refusal. */
+        String read() throws IOException {
+            return kind.webSocket() ? message() : body();
         }
 
         private String message() throws IOException {
