@@ -37,6 +37,9 @@ public final class ChainView {
 
     private static final int SMALL_READS_AT_ONCE = 128;
 
+    /** A batch often asks about one block's transactions. Each use counts as a read, so limits are the same either way. */
+    private record LastMember(Hash block, BlockMember member, int bytes) {}
+
     private final Finality marks;
     private final long highestHeight;
     private final int level;
@@ -49,6 +52,7 @@ public final class ChainView {
     private long transactionsRead;
     private long bytesRead;
     private boolean lackedIndex;
+    private @Nullable LastMember lastMember;
 
     /**
      * The chain of that snapshot, with its tip's marks.
@@ -207,9 +211,12 @@ public final class ChainView {
 
     public BlockMember member(BlockHeader block) {
         requireBytesLeft();
-        Bytes stored = snapshot.ethereum(block);
-        bytesRead += stored.length();
-        return new BlockMember(stored);
+        if (lastMember == null || !lastMember.block().equals(block.hash())) {
+            Bytes stored = snapshot.ethereum(block);
+            lastMember = new LastMember(block.hash(), new BlockMember(stored), stored.length());
+        }
+        bytesRead += lastMember.bytes();
+        return lastMember.member();
     }
 
     public TransactionMember member(StoredTransaction stored) {

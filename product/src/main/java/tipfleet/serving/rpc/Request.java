@@ -6,9 +6,9 @@ import static tipfleet.serving.rpc.RpcException.Code.PARSE_ERROR;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,7 +31,7 @@ public record Request(boolean batch, List<Entry> entries) {
                     // Names are the client's to choose, so they must not collect in a table that requests share.
                     .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
                     .build())
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
             // An id goes back as it came, which a double would not manage.
             .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();

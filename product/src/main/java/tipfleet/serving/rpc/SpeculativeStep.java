@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.ReadLimitException;
 import tipfleet.storage.search.OverlappedReads;
+import tipfleet.storage.search.SlowReads;
 
 /**
  * One step of a request, such as a call of a batch or a block of a search, done ahead of its turn and with budgets of its
@@ -34,7 +35,10 @@ final class SpeculativeStep {
             BiConsumer<T, @Nullable SpeculativeStep> use) {
         for (int from = 0; from < steps.size(); from += OverlappedReads.AT_ONCE) {
             List<T> next = steps.subList(from, Math.min(steps.size(), from + OverlappedReads.AT_ONCE));
-            if (steps.size() == 1 || !chain.hasRoomFor(chain.withFreshBudgets()) || !results.hasRoom(2L * MOST_BYTES)) {
+            if (steps.size() == 1
+                    || !SlowReads.areAllowed()
+                    || !chain.hasRoomFor(chain.withFreshBudgets())
+                    || !results.hasRoom(2L * MOST_BYTES)) {
                 next.forEach(step -> use.accept(step, null));
                 continue;
             }
