@@ -17,14 +17,16 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 
 /**
- * Lets event streams that stand at the same position take their turn with one call. Nearly all of them do, at each tip and each
+ * Lets event streams or subscriptions that stand at the same position take their turn with one call. Nearly all of them do, at each tip and each
  * second. The call is made after the last of them has asked, so its proof of the tip holds for all (P2). The event loop owns it.
  */
-final class SharedTurns {
+public final class SharedTurns {
     /** After so many writes, which take about a millisecond, the loop looks at its sockets. */
     private static final int WRITES_IN_A_ROW = 200;
 
-    private record Key(boolean everyBlock, String position) {}
+    private static final int BYTES_IN_A_ROW = 1 << 20;
+
+    private record Key(Object question, String position) {}
 
     private record Member(Call call, Recipient recipient) {}
 
@@ -32,13 +34,18 @@ final class SharedTurns {
     private final EventLoop loop;
     private final Map<Key, Group> gathering = new LinkedHashMap<>();
 
-    SharedTurns(Backend backend, EventLoop loop) {
+    public SharedTurns(Backend backend, EventLoop loop) {
         this.backend = backend;
         this.loop = loop;
     }
 
     void answer(Route.Stream route, Call call, Recipient recipient) {
-        Key key = new Key(route.everyBlock(), call.position());
+        answer(route.everyBlock(), call, recipient);
+    }
+
+    /** Calls with equal questions and positions must have equal answers. A shared answer's bytes must not be changed. */
+    public void answer(Object question, Call call, Recipient recipient) {
+        Key key = new Key(question, call.position());
         Group group = gathering.computeIfAbsent(key, _ -> new Group());
         group.members.add(new Member(call, recipient));
         if (group.members.size() == 1) {
@@ -76,7 +83,9 @@ final class SharedTurns {
         }
 
         private void answerFrom(int first, @Nullable TipName tip, Answer answer) {
-            int end = Math.min(members.size(), first + WRITES_IN_A_ROW);
+            int end = Math.min(
+                    members.size(),
+                    first + Math.clamp(BYTES_IN_A_ROW / (answer.body().remaining() + 1), 1, WRITES_IN_A_ROW));
             for (Member member : members.subList(first, end)) {
                 member.recipient()
                         .answered(tip, new Answer(answer.status(), answer.body().duplicate()));

@@ -1,13 +1,17 @@
 package tipfleet.serving.rpc;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
 
 /** A call of {@code eth_subscribe} or {@code eth_unsubscribe}. Only the server that has the client's socket can act on it. */
 public final class SubscriptionCall {
     private static final String SUBSCRIBE = "eth_subscribe";
     private static final String UNSUBSCRIBE = "eth_unsubscribe";
+    private static final String NO_ID = "0x";
 
     private final Request.Call call;
 
@@ -31,6 +35,25 @@ public final class SubscriptionCall {
     /** The position of a new subscription's first turn. */
     public static String firstPosition(String id) {
         return SubscriptionTurn.firstPosition(id);
+    }
+
+    /** That position without the subscription's id, so that all subscriptions with one {@link #question} can share their turns. */
+    public static String shared(String position, String id) {
+        return firstPosition(NO_ID) + position.substring(firstPosition(id).length());
+    }
+
+    /** Gives the id to a notification of a shared turn. It copies nothing. */
+    public static ByteBuf addressed(ByteBuf notification, String id) {
+        return Unpooled.wrappedBuffer(
+                Unpooled.wrappedBuffer((SubscriptionTurn.NOTIFICATION + id).getBytes(StandardCharsets.US_ASCII)),
+                notification.skipBytes(SubscriptionTurn.NOTIFICATION.length() + NO_ID.length()));
+    }
+
+    /** The request, in a form that depends only on its parameters. */
+    public Bytes question() {
+        return Bytes.wrap(
+                ("{\"jsonrpc\":\"2.0\",\"id\":0,\"method\":\"" + SUBSCRIBE + "\",\"params\":" + call.params() + "}")
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     public boolean subscribes() {

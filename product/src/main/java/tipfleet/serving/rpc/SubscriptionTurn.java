@@ -26,6 +26,10 @@ import tipfleet.storage.store.Snapshot;
 final class SubscriptionTurn {
     static final String PREFIX = "subscription ";
 
+    /** What each notification has before the subscription's id. */
+    static final String NOTIFICATION =
+            "{\"jsonrpc\":\"2.0\",\"method\":\"eth_subscription\",\"params\":{\"subscription\":\"";
+
     private static final int MOST_BLOCKS = 64;
     private static final int USUAL_BYTES = 1 << 20;
 
@@ -161,7 +165,6 @@ final class SubscriptionTurn {
     }
 
     private void begin() {
-        json.raw("{\"jsonrpc\":\"2.0\",\"method\":\"eth_subscription\",\"params\":{\"subscription\":\"");
-        json.raw(id).raw("\",\"result\":");
+        json.raw(NOTIFICATION).raw(id).raw("\",\"result\":");
     }
 }

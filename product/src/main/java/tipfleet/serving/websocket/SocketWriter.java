@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.http.QueryLimits;
 
@@ -21,17 +21,17 @@ final class SocketWriter {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final Channel channel;
-    private final FairBudget unsent;
+    private final SocketMemory memory;
     private final InetAddress client;
     private final RunningTime time;
     private final BlockNaming naming;
     private int sends;
     private long deadlineNanos;
 
-    SocketWriter(Channel channel, FairBudget unsent, InetAddress client, RunningTime time, BlockNaming naming) {
+    SocketWriter(Channel channel, SocketMemory memory, InetAddress client, RunningTime time, BlockNaming naming) {
         this.naming = naming;
         this.channel = channel;
-        this.unsent = unsent;
+        this.memory = memory;
         this.client = client;
         this.time = time;
     }
@@ -43,13 +43,20 @@ final class SocketWriter {
      * @param source null if they name no block
      */
     boolean trySend(ByteBuffer lines, BlockNaming.@Nullable Source source, Runnable then) {
-        List<ByteBuf> messages = naming.named(split(lines), source);
-        int bytes = messages.stream().mapToInt(ByteBuf::readableBytes).sum();
-        // One small send takes no shared room, so that those who leave large ones unread cannot cut off the rest.
-        int size = bytes > Recipient.PIECE_BYTES || isSending() ? bytes : 0;
-        if (!unsent.tryTake(client, size)) {
+        return trySend(lines, UnaryOperator.identity(), source, then);
+    }
+
+    /** The same, with each line changed on its way. */
+    boolean trySend(
+            ByteBuffer lines, UnaryOperator<ByteBuf> change, BlockNaming.@Nullable Source source, Runnable then) {
+        // One small send is always tried, so that those who leave large ones unread cannot cut off the rest.
+        boolean small = lines.remaining() <= Recipient.PIECE_BYTES && !isSending();
+        int reserved = small ? 0 : lines.remaining();
+        if (!small && !memory.unsent().tryTake(client, reserved)) {
             return false;
         }
+        List<ByteBuf> messages = naming.named(split(lines).stream().map(change).toList(), source);
+        int bytes = messages.stream().mapToInt(ByteBuf::readableBytes).sum();
         long startNanos = isSending() ? deadlineNanos : time.nowNanos() + PATIENCE_NANOS;
         deadlineNanos = startNanos + QueryLimits.readingNanos(bytes);
         sends++;
@@ -59,14 +66,25 @@ final class SocketWriter {
             sent = channel.write(new TextWebSocketFrame(message));
         }
         channel.flush();
+        if (!small) {
+            memory.unsent().add(client, bytes - reserved);
+            sent.addListener(_ -> memory.unsent().add(client, -bytes));
+        } else if (!sent.isDone()) {
+            keepOrClose(sent, bytes);
+        }
         sent.addListener(_ -> {
             sends--;
-            if (size > 0) {
-                unsent.add(client, -size);
-            }
             then.run();
         });
         return true;
+    }
+
+    private void keepOrClose(ChannelFuture sent, int bytes) {
+        if (memory.smallUnsent().tryTake(client, bytes)) {
+            sent.addListener(_ -> memory.smallUnsent().add(client, -bytes));
+        } else {
+            channel.close();
+        }
     }
 
     private static List<ByteBuf> split(ByteBuffer lines) {

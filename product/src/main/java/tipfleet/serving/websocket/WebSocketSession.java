@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ import tipfleet.serving.api.BlockLocator;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
+import tipfleet.serving.http.SharedTurns;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.SubscriptionCall;
@@ -57,8 +59,8 @@ import tipfleet.serving.websocket.BlockNaming.Source;
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
     static final int MAX_SUBSCRIPTIONS = 32;
 
-    private static final Refused NO_ROOM_FOR_FILTER =
-            new Refused("overloaded", "this server has no room for another large filter; retry, or make it smaller");
+    private static final Refused NO_ROOM_TO_SUBSCRIBE = new Refused(
+            "overloaded", "this server has no room for that subscription; retry, or make its filter smaller");
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** For a client that is silent, and for a subscription that is refused again and again. */
@@ -70,8 +72,15 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     /** The objects of a queued message. */
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
+    private static final int FULL_LANE_BYTES = 16 << 10;
+
+    private static final Call TIP = Call.rpc(
+            "{\"jsonrpc\":\"2.0\",\"id\":0,\"method\":\"eth_blockNumber\"}".getBytes(StandardCharsets.US_ASCII),
+            InetAddress.getLoopbackAddress());
+
     private final Channel channel;
     private final Backend backend;
+    private final SharedTurns turns;
     private final SocketMemory memory;
     private final InetAddress client;
     private final RunningTime time;
@@ -95,13 +104,14 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private long heardNanos;
     private long pingedNanos;
 
-    WebSocketSession(Channel channel, Backend backend, SocketMemory memory, BlockNaming naming) {
+    WebSocketSession(Channel channel, Backend backend, SharedTurns turns, SocketMemory memory, BlockNaming naming) {
         this.channel = channel;
         this.backend = backend;
+        this.turns = turns;
         this.memory = memory;
         client = FairBudget.clientOf(channel);
         time = new RunningTime(channel.eventLoop().ticker());
-        writer = new SocketWriter(channel, memory.unsent(), client, time, naming);
+        writer = new SocketWriter(channel, memory, client, time, naming);
         heardNanos = time.nowNanos();
         pingedNanos = heardNanos;
     }
@@ -183,8 +193,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void readIfRoom() {
-        boolean laneIsFull =
-                (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
+        boolean laneIsFull = (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > FULL_LANE_BYTES;
         channel.config().setAutoRead(closing || (queuedMessages == 0 && !laneIsFull));
     }
 
@@ -253,6 +262,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private void call(byte[] body, Runnable then) {
         ask(
+                backend::answer,
                 Call.rpc(body, client),
                 (source, answer) -> {
                     if (source == null) {
@@ -271,20 +281,21 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             return;
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        Subscription subscription =
-                new Subscription("0x%016x%016x".formatted(random.nextLong(), random.nextLong()), body);
-        if (!memory.filters().tryTake(client, subscription.sharedBytes())) {
-            refuse(body, NO_ROOM_FOR_FILTER, then);
+        Subscription subscription = new Subscription(
+                "0x%016x%016x".formatted(random.nextLong(), random.nextLong()), call.question(), body.length);
+        if (!subscription.tryTakeRoom()) {
+            refuse(body, NO_ROOM_TO_SUBSCRIBE, then);
             return;
         }
         // It takes no turn before its reply has been sent, since turns queue behind this message.
         subscriptions.put(subscription.id, subscription);
         ask(
-                subscription.nextCall(),
+                backend::answer,
+                turnOf(Bytes.wrap(body), SubscriptionCall.firstPosition(subscription.id)),
                 (source, answer) -> {
                     if (answer.status() == Status.PARTIAL) {
                         Turn first = Turn.of(answer.copy());
-                        subscription.position = first.position();
+                        subscription.position = SubscriptionCall.shared(first.position(), subscription.id);
                         sendOrClose(first.bytes(), source, then);
                     } else {
                         unsubscribe(subscription.id);
@@ -300,7 +311,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private boolean unsubscribe(String id) {
         Subscription ended = subscriptions.remove(id);
         if (ended != null) {
-            memory.filters().add(client, -ended.sharedBytes());
+            memory.filters().add(client, -ended.sharedBytes);
+            memory.subscriptions().add(client, -1);
         }
         return ended != null;
     }
@@ -319,12 +331,20 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
     }
 
-    private void ask(Call call, BiConsumer<@Nullable Source, Answer> onAnswer, Consumer<Refused> onRefusal) {
+    private Call turnOf(Bytes request, String position) {
+        return new Call(Route.Rpc.UNPARSED, "/rpc", position, request, client, CallDeadline.fromNow());
+    }
+
+    private void ask(
+            BiConsumer<Call, Recipient> answerer,
+            Call call,
+            BiConsumer<@Nullable Source, Answer> onAnswer,
+            Consumer<Refused> onRefusal) {
         if (endsAsLost()) {
             onRefusal.accept(Refusals.LEDGER_LOST);
             return;
         }
-        backend.answer(call, new Recipient() {
+        answerer.accept(call, new Recipient() {
             @Override
             public boolean isWaiting() {
                 return channel.isActive();
@@ -420,22 +440,26 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final class Subscription {
         final String id;
         private final Bytes request;
-        private String position;
+        private final int sharedBytes;
+        private String position = "";
+        private @Nullable Source reached;
         private boolean queued;
         private long refusedSinceNanos = Timing.NEVER;
 
-        Subscription(String id, byte[] request) {
+        Subscription(String id, Bytes request, int sentBytes) {
             this.id = id;
-            this.request = Bytes.wrap(request);
-            position = SubscriptionCall.firstPosition(id);
+            this.request = request;
+            sharedBytes = Math.max(0, Math.max(sentBytes, request.length()) - SocketMemory.FREE_FILTER_BYTES);
         }
 
-        int sharedBytes() {
-            return Math.max(0, request.length() - SocketMemory.FREE_FILTER_BYTES);
-        }
-
-        Call nextCall() {
-            return new Call(Route.Rpc.UNPARSED, "/rpc", position, request, client, CallDeadline.fromNow());
+        boolean tryTakeRoom() {
+            if (!memory.subscriptions().tryTake(client, 1)) {
+                return false;
+            } else if (memory.filters().tryTake(client, sharedBytes)) {
+                return true;
+            }
+            memory.subscriptions().add(client, -1);
+            return false;
         }
 
         void wake() {
@@ -448,10 +472,26 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         private void takeTurn() {
             queued = false;
             if (subscriptions.containsKey(id)) {
-                ask(nextCall(), this::took, this::refused);
+                askWithOthers(
+                        new Call(TIP.route(), TIP.target(), "", TIP.body(), client, CallDeadline.fromNow()),
+                        (tip, _) -> catchUpTo(tip));
             } else {
                 done();
             }
+        }
+
+        /** All subscriptions share the question for the tip, so while that stands, their filters cost the replicas nothing. */
+        private void catchUpTo(@Nullable Source tip) {
+            if (tip != null && tip.equals(reached)) {
+                refusedSinceNanos = Timing.NEVER;
+                done();
+            } else {
+                askWithOthers(turnOf(request, position), this::took);
+            }
+        }
+
+        private void askWithOthers(Call call, BiConsumer<@Nullable Source, Answer> onAnswer) {
+            ask((same, recipient) -> turns.answer(same.body(), same, recipient), call, onAnswer, this::refused);
         }
 
         /** Going on after a turn that failed would leave a gap that the client could not see, so the socket ends. */
@@ -464,11 +504,13 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 return;
             }
             Turn turn = Turn.of(answer.copy());
-            if (!writer.trySend(turn.bytes(), source, WebSocketSession.this::done)) {
+            if (!writer.trySend(
+                    turn.bytes(), line -> SubscriptionCall.addressed(line, id), source, WebSocketSession.this::done)) {
                 refused(Refusals.NO_ROOM);
                 return;
             }
             position = turn.position();
+            reached = turn.behind() ? null : source;
             refusedSinceNanos = Timing.NEVER;
             if (turn.behind()) {
                 wake();

@@ -18,21 +18,23 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.PausedReads;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.http.SharedTurns;
 import tipfleet.serving.http.Upgrade;
 
 /** Opens JSON-RPC over WebSocket at {@code /rpc}, and bounds what all of one port's sockets hold together. */
 public final class WebSocketUpgrade implements Upgrade {
-    static final int MAX_SOCKETS = 2_000;
 
     /** Room for a filter of 1,000 addresses and 1,000 topics. */
     static final int MAX_MESSAGE_BYTES = 128 << 10;
@@ -42,7 +44,7 @@ public final class WebSocketUpgrade implements Upgrade {
 
     private static final String VERSION = "13";
 
-    private final FairBudget sockets = new FairBudget(MAX_SOCKETS);
+    private final Map<Backend, SharedTurns> turnsOfLoops = new ConcurrentHashMap<>();
     private final SocketMemory memory = new SocketMemory();
 
     @Override
@@ -57,7 +59,6 @@ public final class WebSocketUpgrade implements Upgrade {
 
     @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
-        InetAddress client = FairBudget.clientOf(channel);
         // Netty's handshaker finds its place in the pipeline by these two.
         channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder());
         QueryStringDecoder target = new QueryStringDecoder(request.uri());
@@ -70,10 +71,7 @@ public final class WebSocketUpgrade implements Upgrade {
                     response(HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(Refusals.LEDGER_LOST));
             refusal.headers().set("Ledger-Lost", "true");
             channel.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
-        } else if (!sockets.tryTake(client, 1)) {
-            end(channel, HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(Refusals.CONNECTIONS));
         } else {
-            channel.closeFuture().addListener(_ -> sockets.add(client, -1));
             boolean withMember = List.of(target.rawQuery().split("&", -1)).contains("ledger=1");
             open(channel, request, backend, new BlockNaming(withMember));
         }
@@ -87,21 +85,25 @@ public final class WebSocketUpgrade implements Upgrade {
                 .closeOnProtocolViolation(false)
                 .build();
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, limits)
-                    .handshake(channel, whole)
-                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            new WebSocketServerHandshaker13(request.uri(), null, limits) {
+                @Override
+                protected WebSocketFrameDecoder newWebsocketDecoder() {
+                    return new BudgetedFrameDecoder(limits, memory.unfinished(), FairBudget.clientOf(channel));
+                }
+            }.handshake(channel, whole).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         } catch (WebSocketHandshakeException e) {
             reject(channel);
             return;
         }
         var messages = new WebSocketFrameAggregator(MAX_MESSAGE_BYTES);
         messages.setMaxCumulationBufferComponents(MAX_KEPT_FRAGMENTS);
+        SharedTurns turns = turnsOfLoops.computeIfAbsent(backend, _ -> new SharedTurns(backend, channel.eventLoop()));
         PausedReads.enforce(channel);
         channel.pipeline()
                 .addLast(
                         new Utf8FrameValidator(false),
                         messages,
-                        new WebSocketSession(channel, backend, memory, naming));
+                        new WebSocketSession(channel, backend, turns, memory, naming));
     }
 
     private static void reject(Channel channel) {

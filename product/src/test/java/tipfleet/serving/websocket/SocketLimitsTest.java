@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tipfleet.serving.admission.ManualGate;
@@ -103,12 +104,7 @@ class SocketLimitsTest {
     @Test
     void anUnreadAnswerIsTimedOnlyWhileTheServerRuns() {
         EmbeddedChannel socket = embedded();
-        socket.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void flush(ChannelHandlerContext context) {
-                // The client reads nothing.
-            }
-        });
+        stopReading(socket);
         socket.writeInbound(buffer(frame(TEXT, CALL)));
         asked.getLast().answered(null, new Answer(Status.OK, UTF_8.encode("1")));
 
@@ -165,6 +161,39 @@ class SocketLimitsTest {
 
         assertThat(asked).as("a short message").hasSize(1);
         sockets.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @Test
+    void unfinishedMessagesShareOneRoomAndIdleSocketsTakeNone() {
+        WebSocketUpgrade port = new WebSocketUpgrade();
+        String fragment = frame(FIRST_FRAGMENT, " ".repeat(130_000));
+        for (String unfinished : List.of(fragment, fragment.substring(0, 129_000))) {
+            List<EmbeddedChannel> sockets =
+                    Stream.generate(() -> embedded(port)).limit(2_500).toList();
+
+            sockets.subList(0, 1_100).forEach(socket -> socket.writeInbound(buffer(unfinished)));
+
+            assertThat(sockets.stream().filter(socket -> !socket.isOpen()).count())
+                    .isBetween(1L, 100L);
+            sockets.forEach(EmbeddedChannel::close);
+        }
+    }
+
+    @Test
+    void smallAnswersThatAreLeftUnreadShareOneRoom() {
+        WebSocketUpgrade port = new WebSocketUpgrade();
+        ByteBuffer answer = ByteBuffer.allocate(Recipient.PIECE_BYTES);
+        List<EmbeddedChannel> sockets =
+                Stream.generate(() -> embedded(port)).limit(2_100).toList();
+
+        for (EmbeddedChannel socket : sockets) {
+            stopReading(socket);
+            socket.writeInbound(buffer(frame(TEXT, CALL)));
+            asked.getLast().answered(null, new Answer(Status.OK, answer.duplicate()));
+        }
+
+        assertThat(sockets.stream().filter(EmbeddedChannel::isOpen).count()).isEqualTo(2_048);
+        sockets.forEach(EmbeddedChannel::close);
     }
 
     @Test
@@ -252,6 +281,15 @@ class SocketLimitsTest {
         assertThat(closeCode(socket)).isEqualTo(1012);
         socket.close();
         stopping.join();
+    }
+
+    private static void stopReading(EmbeddedChannel socket) {
+        socket.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {
+                // The client reads nothing.
+            }
+        });
     }
 
     private EmbeddedChannel embedded() {

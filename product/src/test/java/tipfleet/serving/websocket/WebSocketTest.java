@@ -15,6 +15,7 @@ import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,26 @@ class WebSocketTest {
 
         moveTo(A7, A8, B9);
         assertThat(notifications(1, id, "hash")).containsExactly("" + B9.hash());
+    }
+
+    @Test
+    void subscribersThatShareATurnEachGetTheirOwnId() throws Exception {
+        replica.gate.moveTo(A7, A8);
+        List<String> expected = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            socket = open(replica, "/rpc");
+            call("eth_subscribe", "'logs',{'address':'" + Sample.ALICE + "'}");
+            expected.add(call("eth_subscribe", "'newHeads'").get("result").stringValue());
+            expected.addAll(Collections.nCopies(
+                    3, call("eth_subscribe", "'logs'").get("result").stringValue()));
+        }
+
+        moveTo(A7, A8, WITH_LOGS);
+
+        while (!expected.isEmpty()) {
+            assertThat(expected.remove(next().at("/params/subscription").stringValue()))
+                    .isTrue();
+        }
     }
 
     @Test
