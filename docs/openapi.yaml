@@ -684,6 +684,31 @@ paths:
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/rewind:
+    post:
+      operationId: permitRewind
+      tags: [administration]
+      security: [token: []]
+      summary: Lets the fleet follow a branch that forks at this block, until a new block becomes the head
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to, pastFinalized]
+              properties: {to: {$ref: '#/components/schemas/Hash'}, pastFinalized: {type: boolean}}
+      responses:
+        '200':
+          description: The permit is committed.
+          content: {application/json: {schema: {type: object}}}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/members/replace:
     post:
       operationId: replaceCoordinator
