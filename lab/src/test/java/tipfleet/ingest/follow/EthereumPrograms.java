@@ -39,6 +39,10 @@ final class EthereumPrograms {
         return startBeside(fleet, Installation.command("tool", "status"), List.of());
     }
 
+    static Child rewind(LocalFleet fleet, String... arguments) throws IOException {
+        return startBeside(fleet, Installation.command("tool", "rewind"), List.of(arguments));
+    }
+
     /** It listens on the fleet's balancer port. */
     static Child gateway(LocalFleet fleet) throws IOException {
         List<String> arguments = List.of("--port=" + fleet.settings().balancerPort());

@@ -19,14 +19,14 @@ import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcResponse;
+import tipfleet.serving.query.ChainView;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Holds what a replica or gateway at {@code url} answers against what anvil does. */
 record FleetAnswers(URI url, Anvil anvil, Random random) {
-    /** A request may read 10,000 blocks, and each search of the logs reads the whole chain, of under 200. */
-    private static final int BATCH_CALLS = 50;
+    private static final int MOST_BATCH_CALLS = 50;
 
     void assertCatchesUp() throws Exception {
         awaitTip();
@@ -98,9 +98,11 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
 
     /** A batch is sent again only if the fleet refuses it and asks for that. */
     private void assertSameAnswers(List<RpcCall> calls) {
+        // Each search of the logs reads the whole chain.
+        int batchCalls = Math.clamp(ChainView.MAX_BLOCKS_SCANNED / (anvil.height() + 1), 1, MOST_BATCH_CALLS);
         try (RpcEndpoint fleet = new RpcEndpoint(url.resolve("/rpc"), 256 << 20)) {
             for (List<RpcCall> batch :
-                    calls.stream().gather(Gatherers.windowFixed(BATCH_CALLS)).toList()) {
+                    calls.stream().gather(Gatherers.windowFixed(batchCalls)).toList()) {
                 RpcResponse ours = await().atMost(Child.PATIENCE)
                         .pollDelay(Duration.ZERO)
                         .until(() -> fleet.send(batch, Child.PATIENCE), response -> response.status() != 429);

@@ -32,6 +32,9 @@ final class BranchChoice {
     /** How long the fleet has to follow a branch that has won. An ordinary fork takes under a second. */
     private static final long FOLLOW_NANOS = SECONDS.toNanos(5);
 
+    /** A deep branch may take minutes to read, so the fleet has this long after each piece of it. */
+    private static final long PIECE_NANOS = SECONDS.toNanos(30);
+
     private static final int STILL_INTERVALS = 3;
 
     /** Two or three slots in a row are missed now and then. */
@@ -154,6 +157,7 @@ final class BranchChoice {
 
         private boolean movedSinceHead;
         private @Nullable Long wonAtNanos;
+        private @Nullable Long followedAtNanos;
 
         private Node() {}
 
@@ -187,8 +191,16 @@ final class BranchChoice {
             }
         }
 
+        /** The sending of its deep branch has begun, or has come a piece further. */
+        void isBeingFollowed(long nowNanos) {
+            synchronized (BranchChoice.this) {
+                followedAtNanos = nowNanos;
+            }
+        }
+
         private void headMoved(BlockHeader head, boolean returned) {
             first = null;
+            followedAtNanos = null;
             wonAtNanos = null;
             if (returned) {
                 // That it left the block last time says nothing now. Two followers would otherwise take turns for ever.
@@ -238,6 +250,7 @@ final class BranchChoice {
             return seen != null
                     && wonAtNanos != null
                     && nowNanos - wonAtNanos >= FOLLOW_NANOS
+                    && (followedAtNanos == null || nowNanos - followedAtNanos >= PIECE_NANOS)
                     && backers.stream()
                             .allMatch(backer -> head.isStill(nowNanos)
                                     && seen.nodeHead().height()

@@ -1,7 +1,9 @@
 package tipfleet.ingest.follow;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +21,7 @@ import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
 import tipfleet.ingest.follow.Sighting.Stance;
 import tipfleet.ingest.follow.StartState.FirstPart;
 import tipfleet.ingest.publish.BranchPoster;
+import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.RefusedException;
@@ -31,6 +34,9 @@ import tipfleet.protocol.ledger.BlockHeader;
 final class ChainCopier {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int PIECE_BLOCKS = 4;
+
+    /** A deep branch that is to replace that head. */
+    private record Sending(BlockHeader head, Deque<BlockHeader> sent) {}
 
     private final NodeClient client;
     private final EthereumNode node;
@@ -48,6 +54,8 @@ final class ChainCopier {
 
     /** The start of a branch whose reading has failed further up. */
     private final Map<BlockHeader, Block> alreadyRead = new HashMap<>();
+
+    private @Nullable Sending sending;
 
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
     ChainCopier(
@@ -110,12 +118,73 @@ final class ChainCopier {
         // Blocks with parts of the starting state are large, and only a fork needs several in one step.
         boolean onePart = !forks && gap.getFirst().height() <= stateFrom;
         List<BlockHeader> branch = onePart ? gap.subList(0, 1) : gap;
-        Finality inherited =
-                Marks.upTo(tree.forkHeight(gap.getFirst()), new Finality(ledger.safe(), ledger.finalized()));
+        Finality inherited = marksUpTo(tree.forkHeight(gap.getFirst()), ledger);
         Finality marks = postBranch(branch, tree.head(), inherited, ledger);
         if (branch.getLast().height() > stateFrom) {
             catchUp(branch.getLast(), marks, nodeHeight, ledger);
         }
+    }
+
+    /** Sends the node's chain from above {@code base} up to that height as one branch, for which the fleet rewinds. */
+    void rewind(BlockHeader base, long lastHeight, BlockHeader head, LedgerView ledger)
+            throws IOException, InterruptedException {
+        DeepBranch branch = new DeepBranch(feed, ledger);
+        Deque<BlockHeader> sent = sentAbove(base, lastHeight, head);
+        while (sent.getLast().height() < Math.min(ledger.stateFrom(), lastHeight - 1)) {
+            send(List.of(readChild(sent.getLast(), ledger)), branch, sent);
+        }
+        try (CatchUp ahead = new CatchUp(node, reader, sent.getLast(), lastHeight - 1)) {
+            for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
+                send(stride.blocks(), branch, sent);
+            }
+        }
+        Stride end = Stride.confirmed(List.of(readChild(sent.getLast(), ledger)), node);
+        Block last = end.blocks().getLast();
+        sightings.has(last.hash());
+        try {
+            branch.finish(last, Marks.highest(end.marks(), marksUpTo(base.height(), ledger)), true);
+        } finally {
+            fleet.losses().mayHaveReported(head, System.nanoTime());
+            sending = null;
+        }
+        LOG.info("The fleet rewinds to {}", base);
+        published(List.of(last.header()), head, ledger);
+    }
+
+    /** The base, and the ends of the pieces that earlier rounds have sent and that the node still has. */
+    private Deque<BlockHeader> sentAbove(BlockHeader base, long lastHeight, BlockHeader head)
+            throws InterruptedException {
+        if (sending == null
+                || !sending.head().equals(head)
+                || !sending.sent().getFirst().equals(base)) {
+            sending = new Sending(head, new ArrayDeque<>(List.of(base)));
+            sightings.isBeingFollowed(System.nanoTime());
+        }
+        Deque<BlockHeader> sent = sending.sent();
+        while (sent.size() > 1
+                && (sent.getLast().height() >= lastHeight
+                        || !node.header(sent.getLast().height()).equals(sent.getLast()))) {
+            sent.removeLast();
+        }
+        return sent;
+    }
+
+    private void send(List<Block> blocks, DeepBranch branch, Deque<BlockHeader> sent)
+            throws IOException, InterruptedException {
+        branch.add(blocks);
+        sent.add(blocks.getLast().header());
+        sightings.isBeingFollowed(System.nanoTime());
+        status.succeeded();
+    }
+
+    private Block readChild(BlockHeader parent, LedgerView ledger) throws IOException, InterruptedException {
+        Block child = readConfirmed(reader, node.header(parent.height() + 1), ledger);
+        node.requireCanonical(parent);
+        return child;
+    }
+
+    private static Finality marksUpTo(long height, LedgerView ledger) {
+        return Marks.upTo(height, new Finality(ledger.safe(), ledger.finalized()));
     }
 
     /** Makes an abandoned block the head again. Returns false if the fleet cannot, and then it knows that it has lost the ledger. */

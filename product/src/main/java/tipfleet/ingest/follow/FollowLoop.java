@@ -127,6 +127,10 @@ final class FollowLoop implements Runnable {
 
     private Round round() throws IOException, InterruptedException {
         LedgerView ledger = ledger();
+        if (ledger.rewinding()) {
+            fleet.choice().missedFleet();
+            return Round.IDLE;
+        }
         fleet.posted().forgetUpTo(ledger.finalHeight());
         lost.restoreKept(ledger);
         Status now = node.status();
@@ -169,12 +173,15 @@ final class FollowLoop implements Runnable {
                 case Missing(List<BlockHeader> next) -> close(next, tree, now.head(), ledger, blocks);
                 case Returned() -> returned(now.head(), tree, ledger, blocks);
                 case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
-                case Unrelated _ -> throw forkedTooDeep();
+                case Unrelated _ -> rewind(now.head(), head, ledger, blocks);
             };
         } catch (RefusedException e) {
             if (e.code().equals("head_moved")) {
                 // Another follower was first.
                 return Round.IDLE;
+            } else if (e.code().equals("fork_too_deep") && gap instanceof Missing) {
+                // It replaces a finalized block, or one that has become final meanwhile.
+                return rewind(now.head(), head, ledger, blocks);
             }
             throw e;
         }
@@ -254,7 +261,7 @@ final class FollowLoop implements Runnable {
         gap.forEach(block -> sightings.has(block.hash()));
         boolean forks = !gap.getFirst().parent().equals(tree.head().hash());
         if (forks && tree.forkHeight(gap.getFirst()) < ledger.finalHeight()) {
-            throw forkedTooDeep();
+            return rewind(nodeHead, tree.head(), ledger, blocks);
         } else if (forks && !hasWon()) {
             return undecided(tree.head());
         } else if (awaitsAnotherNode(gap.getLast(), tree.head())) {
@@ -262,6 +269,32 @@ final class FollowLoop implements Runnable {
         }
         blocks.publish(gap, nodeHead.height(), tree, ledger);
         overdue = null;
+        return Round.PUBLISHED;
+    }
+
+    /** Follows a fork below the fleet's final height. */
+    private Round rewind(BlockHeader nodeHead, BlockHeader head, LedgerView ledger, ChainCopier blocks)
+            throws IOException, InterruptedException {
+        if (!hasWon()) {
+            return undecided(head);
+        } else if (ledger.headOrder() == null) {
+            throw new NodeException(
+                    client + " has forked below the final height, and a fleet cannot rewind until it is upgraded");
+        }
+        long highest = Math.min(nodeHead.height(), head.height());
+        long firstHeight = fleet.chain().firstBlock().height();
+        // No hash covers the state of anvil's first block, so an anvil that shares only that one may have other
+        // accounts.
+        BlockHeader base = ForkPoint.find(fleet.chain(), node, highest)
+                .filter(shared -> !blocks.isAnvil() || shared.height() > firstHeight)
+                .orElseThrow(
+                        () -> new NodeException(client + " has forked at the fleet's first block" + NEEDS_EMPTY_FLEET));
+        if (base.height() >= highest) {
+            throw new NodeException(client + " has changed its branch again");
+        }
+        ForkPoint.requireAllowed(base, head, ledger);
+        // A payment of the old branch may be a little higher on the new one.
+        blocks.rewind(base, Math.min(nodeHead.height(), head.height() + FleetTree.WHOLE_BRANCH), head, ledger);
         return Round.PUBLISHED;
     }
 
@@ -275,9 +308,7 @@ final class FollowLoop implements Runnable {
 
     private Round returned(BlockHeader rival, FleetTree tree, LedgerView ledger, ChainCopier blocks)
             throws IOException, InterruptedException {
-        if (tree.forkHeight(rival) < ledger.finalHeight()) {
-            throw forkedTooDeep();
-        } else if (tree.hasChildOf(rival) || rival.equals(refusedReturn)) {
+        if (tree.forkHeight(rival) < ledger.finalHeight() || tree.hasChildOf(rival) || rival.equals(refusedReturn)) {
             return elsewhere("is at " + rival + ", which the fleet has left and cannot return to; it can follow only"
                     + " that branch's next new block");
         } else if (!hasWon()) {
@@ -315,11 +346,5 @@ final class FollowLoop implements Runnable {
         } catch (NodeException e) {
             return false;
         }
-    }
-
-    private NodeException forkedTooDeep() {
-        return new NodeException(
-                client + " has forked below the fleet's final height or first block. Unless it is"
-                        + " stuck, the fleet serves a dead branch (see \"A fork deeper than the window\" in docs/operations.md)");
     }
 }

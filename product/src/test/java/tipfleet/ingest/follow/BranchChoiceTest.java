@@ -297,6 +297,17 @@ class BranchChoiceTest {
     }
 
     @Test
+    void theLedgerIsNotLostWhileTheSendingOfADeepBranchGetsOn() {
+        standsOn(node, HEAD, 0);
+        mayReplaceWith(block('a', 17), 10);
+
+        node.isBeingFollowed(SECONDS.toNanos(100));
+
+        assertThat(verdict(129)).isInstanceOf(Follow.class);
+        assertThat(verdict(130)).isInstanceOf(Lost.class);
+    }
+
+    @Test
     void anvilCannotBeStuckSoItsPauseIsNoStallAndItsRollbackLosesTheLedger() {
         peerless = true;
         standsOn(node, HEAD, 0);

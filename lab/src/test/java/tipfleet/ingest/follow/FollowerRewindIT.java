@@ -1,0 +1,83 @@
+package tipfleet.ingest.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tipfleet.lab.fleet.Child;
+import tipfleet.serving.http.Wire;
+
+/** Forks below the fleet's final height. */
+@Tag("tools")
+class FollowerRewindIT extends FollowerFixture {
+    /** Give {@code -Dforks=17,40,400,1000} for deeper ones, which take minutes. */
+    private static final String DEPTHS = System.getProperty("forks", "17,40");
+
+    @Test
+    void deepForksAreFollowedWithNoOperatorAndAStreamReportsEach() throws Exception {
+        start(10_000);
+        for (int depth : Stream.of(DEPTHS.split(",", -1)).map(Integer::valueOf).toList()) {
+            String base = head();
+            anvil.mine(depth, random);
+            answers().awaitTip();
+            String left = head();
+
+            anvil.fork(depth, depth % 2 == 0 ? depth + 2 : depth - 2, random);
+
+            answers().assertCatchesUp();
+            assertThat(firstEventAfter(left)).containsEntry("event", "fork").containsEntry("id", base);
+        }
+        anvil.mine(2, random);
+        answers().assertCatchesUp();
+    }
+
+    @Test
+    void aForkPastFinalizedWaitsForAnOperatorAndAStreamOfTheOldBranchIsLost() throws Exception {
+        start(2);
+        String base = anvil.headHash();
+        anvil.mine(20, random);
+        answers().awaitTip();
+        String left = head();
+
+        anvil.fork(20, 21, random);
+        await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
+        try (Child rewind = EthereumPrograms.rewind(fleet, "--to", base, "--past-finalized")) {
+            rewind.awaitExit(0);
+        }
+
+        answers().assertCatchesUp();
+        assertThat(firstEventAfter(left)).containsEntry("event", "lost");
+        assertThat(firstEventAfter(head())).containsEntry("event", "tip");
+    }
+
+    private void start(int slotsInAnEpoch) throws Exception {
+        anvil = startAnvil("--slots-in-an-epoch", Integer.toString(slotsInAnEpoch));
+        startFleet(2);
+        proxy.script = anvil::answerBetweenForks;
+        anvil.mine(3, random);
+        follow();
+    }
+
+    private String head() {
+        return anvil.height() + ":" + anvil.headHash();
+    }
+
+    private Map<String, String> firstEventAfter(String block) {
+        return await().atMost(Child.PATIENCE)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(
+                        () -> {
+                            try (Wire stream = new Wire(answers().url().getPort())) {
+                                stream.send(Wire.request(
+                                                "GET", "/v1/stream?after=" + block, "Accept: text/event-stream"))
+                                        .readHead();
+                                return stream.event();
+                            }
+                        },
+                        event -> !event.get("event").equals("unavailable"));
+    }
+}
