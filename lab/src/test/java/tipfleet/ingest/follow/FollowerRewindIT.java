@@ -22,11 +22,11 @@ class FollowerRewindIT extends FollowerFixture {
         start(10_000);
         for (int depth : Stream.of(DEPTHS.split(",", -1)).map(Integer::valueOf).toList()) {
             String base = head();
-            anvil.mine(depth, random);
+            replace(0, depth);
             answers().awaitTip();
             String left = head();
 
-            anvil.fork(depth, depth % 2 == 0 ? depth + 2 : depth - 2, random);
+            replace(depth, depth % 2 == 0 ? depth + 2 : depth - 2);
 
             answers().assertCatchesUp();
             assertThat(firstEventAfter(left)).containsEntry("event", "fork").containsEntry("id", base);
@@ -57,9 +57,24 @@ class FollowerRewindIT extends FollowerFixture {
     private void start(int slotsInAnEpoch) throws Exception {
         anvil = startAnvil("--slots-in-an-epoch", Integer.toString(slotsInAnEpoch));
         startFleet(2);
-        proxy.script = anvil::answerBetweenForks;
         anvil.mine(3, random);
         follow();
+    }
+
+    /** Only the first and last blocks have transactions, since anvil's proofs get slower with each new account. */
+    private void replace(int depth, int blocks) {
+        proxy.status = () -> 503;
+        if (depth > 0) {
+            anvil.fork(depth, 0, random);
+        }
+        for (int i = 0; i < blocks; i++) {
+            if (i < 10 || i >= blocks - 10) {
+                anvil.mine(1, random);
+            } else {
+                anvil.mine();
+            }
+        }
+        proxy.status = () -> 200;
     }
 
     private String head() {
