@@ -73,7 +73,7 @@ class FollowerLostLedgerIT extends FollowerFixture {
     }
 
     @Test
-    void aForkTooDeepToFollowRaisesTheFleetsAlarmThoughTheNodeHasDroppedItsFirstBlocks() throws Exception {
+    void aDeepForkThatCannotBeReadRaisesTheFleetsAlarmThoughTheNodeHasDroppedItsFirstBlocks() throws Exception {
         Child follower = follow();
         for (int i = 0; i < 3; i++) {
             anvil.mine(10, random);
@@ -93,7 +93,7 @@ class FollowerLostLedgerIT extends FollowerFixture {
         anvil.call("anvil_reorg", 20, List.of());
 
         await().atMost(Child.PATIENCE).until(() -> alarms().contains("forks below the final height"));
-        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("serves a dead branch"));
+        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("missing trie node"));
         assertThat(feed.ledger().head().hash()).hasToString(served);
         await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
         follower.close();

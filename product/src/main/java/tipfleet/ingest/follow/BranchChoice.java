@@ -191,7 +191,7 @@ final class BranchChoice {
             }
         }
 
-        /** The sending of its deep branch has begun, or has come a piece further. */
+        /** The sending of its deep branch has come a piece further. */
         void isBeingFollowed(long nowNanos) {
             synchronized (BranchChoice.this) {
                 followedAtNanos = nowNanos;

@@ -1,9 +1,7 @@
 package tipfleet.ingest.follow;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -35,9 +33,6 @@ final class ChainCopier {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int PIECE_BLOCKS = 4;
 
-    /** A deep branch that is to replace that head. */
-    private record Sending(BlockHeader head, Deque<BlockHeader> sent) {}
-
     private final NodeClient client;
     private final EthereumNode node;
     private final long chainId;
@@ -55,7 +50,7 @@ final class ChainCopier {
     /** The start of a branch whose reading has failed further up. */
     private final Map<BlockHeader, Block> alreadyRead = new HashMap<>();
 
-    private @Nullable Sending sending;
+    private @Nullable SentPieces sending;
 
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
     ChainCopier(
@@ -129,52 +124,42 @@ final class ChainCopier {
     void rewind(BlockHeader base, long lastHeight, BlockHeader head, LedgerView ledger)
             throws IOException, InterruptedException {
         DeepBranch branch = new DeepBranch(feed, ledger);
-        Deque<BlockHeader> sent = sentAbove(base, lastHeight, head);
-        while (sent.getLast().height() < Math.min(ledger.stateFrom(), lastHeight - 1)) {
-            send(List.of(readChild(sent.getLast(), ledger)), branch, sent);
+        SentPieces sent = sending != null && sending.isOf(base, head) ? sending : new SentPieces(base, head);
+        sending = sent;
+        // The first block goes alone, to show soon that the branch can be read. So does each with a part of the
+        // starting state.
+        while (sent.last().height() < Math.min(Math.max(base.height() + 1, ledger.stateFrom()), lastHeight - 1)) {
+            send(List.of(readChild(sent.last(), ledger)), branch, sent);
         }
-        try (CatchUp ahead = new CatchUp(node, reader, sent.getLast(), lastHeight - 1)) {
+        try (CatchUp ahead = new CatchUp(node, reader, sent.last(), lastHeight - 1)) {
             for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
                 send(stride.blocks(), branch, sent);
             }
         }
-        Stride end = Stride.confirmed(List.of(readChild(sent.getLast(), ledger)), node);
+        Stride end = Stride.confirmed(List.of(readChild(sent.last(), ledger)), node);
         Block last = end.blocks().getLast();
         sightings.has(last.hash());
         try {
             branch.finish(last, Marks.highest(end.marks(), marksUpTo(base.height(), ledger)), true);
+        } catch (RefusedException e) {
+            if (e.code().equals("unknown_parent")) {
+                sent.keepBelow(base.height(), node);
+            }
+            throw e;
         } finally {
             fleet.losses().mayHaveReported(head, System.nanoTime());
-            sending = null;
         }
+        sending = null;
         LOG.info("The fleet rewinds to {}", base);
         published(List.of(last.header()), head, ledger);
     }
 
-    /** The base, and the ends of the pieces that earlier rounds have sent and that the node still has. */
-    private Deque<BlockHeader> sentAbove(BlockHeader base, long lastHeight, BlockHeader head)
-            throws InterruptedException {
-        if (sending == null
-                || !sending.head().equals(head)
-                || !sending.sent().getFirst().equals(base)) {
-            sending = new Sending(head, new ArrayDeque<>(List.of(base)));
-            sightings.isBeingFollowed(System.nanoTime());
-        }
-        Deque<BlockHeader> sent = sending.sent();
-        while (sent.size() > 1
-                && (sent.getLast().height() >= lastHeight
-                        || !node.header(sent.getLast().height()).equals(sent.getLast()))) {
-            sent.removeLast();
-        }
-        return sent;
-    }
-
-    private void send(List<Block> blocks, DeepBranch branch, Deque<BlockHeader> sent)
-            throws IOException, InterruptedException {
+    private void send(List<Block> blocks, DeepBranch branch, SentPieces sent) throws IOException, InterruptedException {
         branch.add(blocks);
-        sent.add(blocks.getLast().header());
-        sightings.isBeingFollowed(System.nanoTime());
-        status.succeeded();
+        if (sent.add(blocks.getLast().header())) {
+            sightings.isBeingFollowed(System.nanoTime());
+            status.succeeded();
+        }
     }
 
     private Block readChild(BlockHeader parent, LedgerView ledger) throws IOException, InterruptedException {

@@ -10,21 +10,21 @@ import tipfleet.protocol.ledger.BlockHeader;
 final class ForkPoint {
     private ForkPoint() {}
 
-    /** The last block that both have, by bisection. Empty if the node lacks the fleet's first. */
+    /** The last block that both have. Empty if the first differs. It searches downwards, since a node may have dropped its old blocks. */
     static Optional<BlockHeader> find(FleetChain fleet, EthereumNode node, long highest) throws InterruptedException {
-        BlockHeader shared = fleet.firstBlock();
-        if (highest < shared.height() || !node.header(shared.height()).equals(shared)) {
-            return Optional.empty();
-        }
-        for (long differs = highest + 1; differs - shared.height() > 1; ) {
-            BlockHeader theirs = node.header((shared.height() + differs) >>> 1);
-            if (fleet.blockAt(theirs.height()).equals(Optional.of(theirs))) {
+        long lowest = fleet.firstBlock().height();
+        Optional<BlockHeader> shared = Optional.empty();
+        for (long top = highest; top >= lowest; ) {
+            long height = shared.isPresent() ? (lowest + top) >>> 1 : Math.max(lowest, top - (highest - top));
+            Optional<BlockHeader> theirs = Optional.of(node.header(height));
+            if (fleet.blockAt(height).equals(theirs)) {
                 shared = theirs;
+                lowest = height + 1;
             } else {
-                differs = theirs.height();
+                top = height - 1;
             }
         }
-        return Optional.of(shared);
+        return shared;
     }
 
     /** Throws unless the fleet would rewind to that block. Asking it would take the whole branch. */
