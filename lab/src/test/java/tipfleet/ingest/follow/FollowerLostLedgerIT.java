@@ -97,8 +97,7 @@ class FollowerLostLedgerIT extends FollowerFixture {
         assertThat(feed.ledger().head().hash()).hasToString(served);
         await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
         follower.close();
-        Child restarted = followAt(second.url());
-        await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
-        assertThat(restarted.process().isAlive()).isTrue();
+        followAt(second.url());
+        answers().awaitTip();
     }
 }

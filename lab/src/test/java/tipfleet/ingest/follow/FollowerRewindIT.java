@@ -5,11 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tipfleet.lab.fleet.Child;
 import tipfleet.serving.http.Wire;
+import tipfleet.storage.ethereum.Quantity;
 
 /** Forks below the fleet's final height. */
 @Tag("tools")
@@ -32,6 +34,29 @@ class FollowerRewindIT extends FollowerFixture {
             assertThat(firstEventAfter(left)).containsEntry("event", "fork").containsEntry("id", base);
         }
         anvil.mine(2, random);
+        answers().assertCatchesUp();
+    }
+
+    @Test
+    void aForkWhileADeepBranchIsSentIsFollowedToo() throws Exception {
+        start(10_000);
+        replace(0, 20);
+        answers().awaitTip();
+        String end = Quantity.format(anvil.height() + 25);
+        AtomicBoolean forked = new AtomicBoolean();
+        proxy.script = (method, params) -> {
+            // The follower asks for that height when it has sent all below it.
+            if (method.equals("eth_getBlockByNumber")
+                    && params.get(0).stringValue().equals(end)
+                    && !forked.getAndSet(true)) {
+                anvil.fork(5, 7, random);
+            }
+            return anvil.answer(method, params);
+        };
+
+        replace(20, 45);
+
+        await().atMost(Child.PATIENCE).untilTrue(forked);
         answers().assertCatchesUp();
     }
 

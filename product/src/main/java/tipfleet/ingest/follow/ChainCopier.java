@@ -126,6 +126,7 @@ final class ChainCopier {
         DeepBranch branch = new DeepBranch(feed, ledger);
         SentPieces sent = sending != null && sending.isOf(base, head) ? sending : new SentPieces(base, head);
         sending = sent;
+        sent.keepBelow(lastHeight, node);
         // The first block goes alone, to show soon that the branch can be read. So does each with a part of the
         // starting state.
         while (sent.last().height() < Math.min(Math.max(base.height() + 1, ledger.stateFrom()), lastHeight - 1)) {
