@@ -22,6 +22,9 @@ public final class RosterBenchmark {
     /** A thread's replicas are in one zone, and in one fifth of the fleet. */
     private static final int THREADS = 15;
 
+    /** This one process reads every newcomer's whole roster, and must renew their leases meanwhile. */
+    private static final int JOINING_TOGETHER = 32 * Runtime.getRuntime().availableProcessors();
+
     private final HollowFleet fleet;
     private final Random random = new Random(1);
 
@@ -41,7 +44,10 @@ public final class RosterBenchmark {
         fleet.addReplicas(2);
         fleet.advance();
         long startNanos = System.nanoTime();
-        fleet.addReplicas(replicas - 2);
+        while (fleet.replicas.size() < replicas) {
+            fleet.addReplicas(Math.min(JOINING_TOGETHER, replicas - fleet.replicas.size()));
+            awaitRosters();
+        }
         report("all join", startNanos);
         startNanos = System.nanoTime();
         publishWithStalls(80);
@@ -75,7 +81,7 @@ public final class RosterBenchmark {
         report("they return", startNanos);
     }
 
-    private void report(String step, long startNanos) {
+    private void awaitRosters() {
         List<HollowReplica> live =
                 fleet.replicas.stream().filter(replica -> !replica.silent).toList();
         for (HollowReplica replica : live) {
@@ -85,6 +91,10 @@ public final class RosterBenchmark {
                         && known.stream().allMatch(entry -> entry.state() == ReplicaState.SERVING);
             });
         }
+    }
+
+    private void report(String step, long startNanos) {
+        awaitRosters();
         System.out.printf(
                 "%s: the nodes sent a replica %.1f messages and %.1f roster entries; every roster was right after %d ms%n",
                 step,

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -42,10 +43,16 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
+import tipfleet.serving.answer.Loops;
 import tipfleet.serving.http.Upgrade;
+import tipfleet.serving.link.RosterRelay;
 
 /** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
 public final class HollowReplica implements SessionEffects, AutoCloseable {
+    /** Real replicas each read a roster on their own machine. Here a thousand of those would hold up each other's renewals. */
+    private static final EventLoopGroup ROSTER_LOOPS =
+            Transport.eventLoops("rosters", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+
     volatile long slowestImportNanos = 150 * Timing.MILLISECOND;
 
     final String id;
@@ -55,6 +62,10 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile boolean silent;
 
     volatile boolean stuck;
+
+    /** The last that its parent has passed on. */
+    volatile Roster relayed = Roster.EMPTY;
+
     /** Nothing passes between it and the leader of this term. */
     volatile long cutOffFromTerm;
     /** What the leader of this term sends takes a second. */
@@ -69,6 +80,8 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile Roster roster = Roster.EMPTY;
 
     private final Channel port;
+    private final EventLoop rosterLoop = ROSTER_LOOPS.next();
+    private final RosterRelay rosterRelay;
     private final TipPolls polls;
     private final EventLoop loop;
     private final ReplicaSession session;
@@ -85,10 +98,11 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
         this.id = id;
         this.front = new HollowFront(Role.REPLICA, id, network, loop, seats);
         this.polls = front.polls;
+        this.rosterRelay = new RosterRelay(network, rosterLoop, this::rosterRelayed);
         this.port = Transport.bind(
                 loop,
                 network.listenAddress(0),
-                channel -> channel.pipeline().addLast(new Upgrades(List.of(front.merged))));
+                channel -> channel.pipeline().addLast(new Upgrades(List.of(front.merged, rosterRelay))));
         Endpoint address = network.advertised(((InetSocketAddress) port.localAddress()).getPort());
         this.loop = loop;
         this.gaps = gaps;
@@ -163,11 +177,13 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
     @Override
     public void sourcesChanged(Sources changed) {
         sources = changed;
+        rosterLoop.execute(() -> rosterRelay.sourcesChanged(changed));
     }
 
     @Override
     public void rosterChanged(Roster newest) {
         roster = newest;
+        rosterLoop.execute(() -> rosterRelay.rosterChanged(newest));
         front.merged.rosterChanged(newest);
     }
 
@@ -187,7 +203,13 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
         silent = true;
         links.close();
         front.close();
+        rosterRelay.close();
         port.close();
+    }
+
+    private void rosterRelayed(Roster parents) {
+        relayed = parents;
+        Loops.offer(loop, () -> handle(_ -> session.rosterRelayed(parents)));
     }
 
     private void receive(Outbox<ToCoordinator> link, ToReplica message) {

@@ -3,12 +3,16 @@ package tipfleet.coordinator.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import tipfleet.coordinator.raft.TaskThread;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.LivePeers;
+import tipfleet.protocol.mesh.RosterTree;
 import tipfleet.protocol.mesh.SpreadTrees;
 import tipfleet.runtime.os.Lifecycle;
 
@@ -60,13 +64,24 @@ final class SourcePlanner {
         stale = false;
         long startNanos = thread.nanos();
         LivePeers peers = coordinator.livePeers();
+        boolean relaysRoster = coordinator.level() >= FeatureLevel.ONE;
         planning.execute(Lifecycle.orCrash(() -> {
             Map<String, Sources> plan = trees.plan(peers.feeds(), peers.replicas(), peers.serving());
+            if (relaysRoster) {
+                addRosterParents(plan, peers);
+            }
             thread.execute(() -> {
                 coordinator.assignSources(plan);
                 long rest = Math.min(REST_FACTOR * (thread.nanos() - startNanos), 25 * GATHER_NANOS);
                 thread.schedule(this::planIfStale, Math.max(rest, gatherNanos()));
             });
         }));
+    }
+
+    private static void addRosterParents(Map<String, Sources> plan, LivePeers peers) {
+        RosterTree.parents(peers.replicas()).forEach((replica, parent) -> {
+            Endpoint port = Objects.requireNonNull(peers.queryPorts().get(parent.id()));
+            plan.computeIfPresent(replica, (_, sources) -> sources.withRosterParent(port));
+        });
     }
 }

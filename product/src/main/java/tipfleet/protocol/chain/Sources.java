@@ -1,6 +1,7 @@
 package tipfleet.protocol.chain;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers that one node gets block files from.
@@ -11,9 +12,15 @@ import java.util.List;
  * @param feeds the live feeds, for a replica to turn to when none of its relays has a new block
  * @param parents who pushes new blocks to it
  * @param distant a replica of each other zone, to ask when its own zone has nothing to give
+ * @param rosterParent the query port of the replica that passes the roster on to it; null if the leader does
  */
 public record Sources(
-        List<Peer> relays, List<Peer> serving, List<Peer> feeds, List<Parent> parents, List<Peer> distant) {
+        List<Peer> relays,
+        List<Peer> serving,
+        List<Peer> feeds,
+        List<Parent> parents,
+        List<Peer> distant,
+        @Nullable Endpoint rosterParent) {
     public static final Sources NONE = new Sources(List.of(), List.of());
 
     /** Chunk {@code n} of a block belongs to stripe {@code n % STRIPES}. */
@@ -35,10 +42,14 @@ public record Sources(
     }
 
     public Sources(List<Peer> relays, List<Peer> serving, List<Peer> feeds) {
-        this(relays, serving, feeds, List.of(), List.of());
+        this(relays, serving, feeds, List.of(), List.of(), null);
     }
 
     public Sources withParents(List<Parent> pushers) {
-        return new Sources(relays, serving, feeds, pushers, distant);
+        return new Sources(relays, serving, feeds, pushers, distant, rosterParent);
+    }
+
+    public Sources withRosterParent(Endpoint parent) {
+        return new Sources(relays, serving, feeds, parents, distant, parent);
     }
 }

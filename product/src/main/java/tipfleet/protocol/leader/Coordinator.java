@@ -223,7 +223,7 @@ public final class Coordinator {
     /** Empty unless this node leads. */
     public LivePeers livePeers() {
         return leader == null
-                ? new LivePeers(List.of(), List.of(), Set.of())
+                ? new LivePeers(List.of(), List.of(), Set.of(), Map.of())
                 : leader.fleet().livePeers(feeds.peers());
     }
 

@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.roster.RosterEntry;
@@ -206,15 +207,17 @@ final class Fleet {
     LivePeers livePeers(List<Peer> feeds) {
         List<Peer> replicas = new ArrayList<>();
         Set<String> serving = new LinkedHashSet<>();
+        Map<String, Endpoint> queryPorts = new LinkedHashMap<>();
         for (Member member : members.values()) {
             if (member.link != null && member.state != GONE) {
                 replicas.add(member.addresses.asPeer(member.id, member.site));
+                queryPorts.put(member.id, member.addresses.queries());
                 if (member.state == SERVING) {
                     serving.add(member.id);
                 }
             }
         }
-        return new LivePeers(feeds, replicas, serving);
+        return new LivePeers(feeds, replicas, serving, queryPorts);
     }
 
     private ReplicaState rightfulState(Member member, long now) {

@@ -83,7 +83,7 @@ final class Grants {
             boolean needsCopy =
                     update == null && member.chainVersion != log.chain().version();
             ChainUpdate chainNews = needsCopy ? new ChainUpdate.Copy(log.chain()) : update;
-            send(member, renewed.nearlySilent(), chainNews, rosters.withGrant(member), now);
+            send(member, renewed.nearlySilent(), chainNews, rosters.withGrant(member, now), now);
         });
     }
 

@@ -58,6 +58,10 @@ final class Member {
     @Nullable
     Sources sources;
 
+    // RosterDeliveries: the version of its roster when that last moved or was up to date, and when that was.
+    long relayedVersion;
+    long relayedAt;
+
     Member(RosterEntry entry, long heardStamp) {
         id = entry.id();
         incarnation = entry.incarnation();
@@ -65,6 +69,7 @@ final class Member {
         site = entry.site();
         state = entry.state();
         this.heardStamp = heardStamp;
+        relayedAt = heardStamp;
     }
 
     void report(Outbox<ToReplica> from, ToCoordinator.Renewal renewal) {

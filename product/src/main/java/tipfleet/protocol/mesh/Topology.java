@@ -70,7 +70,7 @@ public final class Topology {
                 List<Peer> distant = oneOfEachZone.getOrDefault(id, List.of()).stream()
                         .filter(peer -> !near.contains(peer) && !peers.contains(peer))
                         .toList();
-                plan.put(id, new Sources(peers, old, List.copyOf(feeds), List.of(), distant));
+                plan.put(id, new Sources(peers, old, List.copyOf(feeds), List.of(), distant, null));
             });
         }
         Sources ofFeeds = new Sources(List.of(), servingFirst(ring(replicas, rings), serves, feedSinks));
@@ -131,10 +131,12 @@ public final class Topology {
     }
 
     private static List<Peer> ring(Collection<Peer> replicas, int number) {
-        return replicas.stream()
-                .sorted(Comparator.<Peer>comparingLong(peer -> position(peer.id(), number))
-                        .thenComparing(Peer::id))
-                .toList();
+        return replicas.stream().sorted(ringOrder(number)).toList();
+    }
+
+    static Comparator<Peer> ringOrder(int number) {
+        return Comparator.<Peer>comparingLong(peer -> position(peer.id(), number))
+                .thenComparing(Peer::id);
     }
 
     /** SplitMix64's finalizer, since ids such as replica-17 and replica-18 have neighbouring hash codes. */

@@ -101,6 +101,14 @@ public final class ReplicaSession {
         tick(now);
     }
 
+    /** Takes a roster that another replica has passed on. Only the leader may replace a newer one. */
+    public void rosterRelayed(Roster relayed) {
+        if (relayed.version() > roster.version()) {
+            roster = relayed;
+            effects.rosterChanged(roster);
+        }
+    }
+
     /** Reports {@link ImportPlan#holdings}, or null when the store cannot be vouched for. */
     public void holdingsChanged(@Nullable Holdings held, long now) {
         if (!Objects.equals(held, holdings)) {

@@ -2,6 +2,7 @@ package tipfleet.protocol.roster;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,24 @@ public record Roster(long version, List<RosterEntry> replicas) {
                                 >= zone.size())
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    /** What turns that copy into this one. */
+    public RosterUpdate since(Roster copy) {
+        if (copy.version == 0 || copy.version > version) {
+            return new RosterUpdate(0, version, replicas);
+        }
+        Map<String, RosterEntry> unmatched = new LinkedHashMap<>();
+        copy.replicas.forEach(entry -> unmatched.put(entry.id(), entry));
+        List<RosterEntry> changes = new ArrayList<>();
+        for (RosterEntry entry : replicas) {
+            if (!entry.equals(unmatched.remove(entry.id()))) {
+                changes.add(entry);
+            }
+        }
+        unmatched.forEach((id, gone) -> changes.add(
+                new RosterEntry(id, gone.incarnation(), ReplicaState.GONE, gone.addresses(), gone.site(), version)));
+        return new RosterUpdate(copy.version, version, changes);
     }
 
     /** Returns this same object if the update starts too late for it, or has nothing new. */

@@ -4,11 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.MergedProof;
 import tipfleet.protocol.poll.Mergers;
 import tipfleet.protocol.poll.Poll;
@@ -18,11 +15,9 @@ import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.PollServices;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.TipPolls;
-import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Link;
 import tipfleet.runtime.net.LinkHandler;
 import tipfleet.runtime.net.Network;
-import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.MonotonicClock;
@@ -39,18 +34,18 @@ public final class MergedPolls implements Upgrade, AutoCloseable {
     private final TipPolls polls;
     private final EventLoop loop;
     private final Mergers mergers;
+    private final UpgradeDialer<Poll, MergedProof> dialer;
     private final PollMerger merger = new PollMerger();
     private Roster roster = Roster.EMPTY;
     private final AtomicInteger fronts = new AtomicInteger();
     private final LongAdder merged = new LongAdder();
     private boolean closed;
-    private @Nullable Endpoint dialled;
-    private @Nullable Dialer dialer;
 
     public MergedPolls(Network network, TipPolls polls, Role role, String name) {
         this.network = network;
         this.polls = polls;
         loop = polls.loop();
+        dialer = new UpgradeDialer<>(network, loop, PollServices.TO_MERGER, polls::mergerLink);
         mergers = new Mergers(role.toString(), name, network.zone());
         polls.onResult(() -> merger.decided(polls.latest(), polls.spacingNanos()));
         polls.onMergersChanged(() -> change(() -> {}));
@@ -73,10 +68,7 @@ public final class MergedPolls implements Upgrade, AutoCloseable {
     /** The link moves to the polling loop, so that no query delays a poll. */
     @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
-        Transport.continueOn(loop, channel, moved -> {
-            ProtocolSwitch.accept(moved, protocol());
-            network.acceptUpgraded(moved, protocol(), PollServices.TO_MERGER.listeningEnd(new Fronts()));
-        });
+        ProtocolSwitch.acceptOn(loop, channel, network, PollServices.TO_MERGER.handledBy(new Fronts()));
     }
 
     @Override
@@ -94,22 +86,7 @@ public final class MergedPolls implements Upgrade, AutoCloseable {
     /** A merger asks the nodes itself, so no poll takes a third hop. */
     private void dial() {
         RosterEntry chosen = closed || fronts.get() > 0 ? null : mergers.choose(roster, polls.mergers());
-        Endpoint wanted = chosen == null ? null : chosen.addresses().queries();
-        if (Objects.equals(wanted, dialled)) {
-            return;
-        }
-        if (dialer != null) {
-            dialer.close();
-        }
-        dialled = wanted;
-        dialer = wanted == null
-                ? null
-                : network.dialUpgraded(
-                        loop,
-                        wanted,
-                        () -> new ProtocolSwitch(wanted, protocol()),
-                        protocol(),
-                        PollServices.TO_MERGER.diallingEnd(polls.mergerLink()));
+        dialer.switchTo(chosen == null ? null : chosen.addresses().queries());
     }
 
     private final class Fronts implements LinkHandler<Poll, MergedProof> {

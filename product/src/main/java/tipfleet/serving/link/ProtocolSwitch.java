@@ -6,12 +6,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Service;
+import tipfleet.runtime.net.Transport;
 
 /** Asks a replica's query port to switch from HTTP to another protocol. What it throws becomes the reason in the log. */
 public class ProtocolSwitch extends ByteToMessageDecoder {
@@ -28,6 +32,15 @@ public class ProtocolSwitch extends ByteToMessageDecoder {
     /** The replica's half. It writes the answer, and does not flush it. */
     public static void accept(Channel channel, String protocol) {
         channel.write(Unpooled.copiedBuffer(switching(protocol), US_ASCII));
+    }
+
+    /** The same, for a channel that goes on as a service's link on that loop. */
+    static <U, D> void acceptOn(EventLoop loop, Channel channel, Network network, Service.Offer<U, D> offer) {
+        Service<U, D> service = offer.service();
+        Transport.continueOn(loop, channel, moved -> {
+            accept(moved, service.name());
+            network.acceptUpgraded(moved, service.name(), service.listeningEnd(offer.handler()));
+        });
     }
 
     @Override

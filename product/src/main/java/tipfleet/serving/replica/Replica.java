@@ -43,6 +43,7 @@ import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
 import tipfleet.serving.link.MergedPolls;
+import tipfleet.serving.link.RosterRelay;
 import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.Relay;
@@ -69,6 +70,7 @@ final class Replica implements AutoCloseable {
     private final Relay relay;
     private final Importer importer;
     private final MergedPolls mergedPolls;
+    private final RosterRelay rosterRelay;
     private final SessionHost session;
     private final SnapshotSource source;
     private final QueryServer queries;
@@ -139,6 +141,7 @@ final class Replica implements AutoCloseable {
                 settings.id(), hello, chainFile.storedCopy(), control, polls, store, new Wiring(network));
         mergedPolls = parts.add(new MergedPolls(network, polls, Role.REPLICA, settings.id()));
         mergedPolls.describeIn(metrics);
+        rosterRelay = parts.add(new RosterRelay(network, control, session::rosterRelayed));
         source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT, settings.serveLost());
         queries = QueryPort.start(
                 settings.id(),
@@ -148,7 +151,8 @@ final class Replica implements AutoCloseable {
                 source,
                 search -> isProved() ? store.search(search) : Findings.none(search),
                 loops.queries(),
-                mergedPolls);
+                mergedPolls,
+                rosterRelay);
         standby = queries.standby(control);
         Future<?> diskCheck = control.scheduleWithFixedDelay(
                 Lifecycle.orCrash(this::reportIfHung), 0, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
@@ -259,6 +263,7 @@ final class Replica implements AutoCloseable {
         @Override
         public void sourcesChanged(Sources sources) {
             relay.sources(sources);
+            rosterRelay.sourcesChanged(sources);
             importer.sourcesChanged(sources);
         }
 
@@ -275,6 +280,7 @@ final class Replica implements AutoCloseable {
 
         @Override
         public void rosterChanged(Roster roster) {
+            rosterRelay.rosterChanged(roster);
             mergedPolls.rosterChanged(roster);
             if (membership.rosterChanged(roster)) {
                 wakeUpkeep();

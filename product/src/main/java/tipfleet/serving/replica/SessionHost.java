@@ -98,6 +98,11 @@ final class SessionHost {
         timer.run(now -> session.receive(link, message, now));
     }
 
+    /** Must be called on the control loop. */
+    void rosterRelayed(Roster roster) {
+        session.rosterRelayed(roster);
+    }
+
     /** Tells the coordinator what is held, and what keeps this replica from holding more. */
     void report(@Nullable Holdings holdings, @Nullable String trouble, NodeReport about) {
         submit(now -> {

@@ -7,6 +7,7 @@ import static tipfleet.protocol.Timing.SECOND;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
@@ -486,6 +488,19 @@ class CoordinatorTest implements Effects {
         log.forEach(command -> coordinator.committed(command, now));
 
         assertThat(gateway.messages).hasSize(2);
+    }
+
+    @Test
+    void aReplicaWithAParentGetsTheRosterFromTheLeaderOnlyWhenThatParentBringsNone() {
+        coordinator.assignSources(Map.of(first.id, Sources.NONE, second.id, Sources.NONE.withRosterParent(PORT)));
+        second.inbox.messages.clear();
+
+        pass(RosterDeliveries.TREE_PATIENCE / 2, first, second);
+        assertThat(first.lastGrant().roster()).isNotNull();
+        assertThat(second.inbox.all(ToReplica.Grant.class)).isNotEmpty().allMatch(grant -> grant.roster() == null);
+
+        pass(RosterDeliveries.TREE_PATIENCE, first, second);
+        assertThat(second.lastGrant().roster().changes()).hasSize(2);
     }
 
     @Test

@@ -37,6 +37,8 @@ class RosterTableTest {
                             .filter(entry -> entry.state() != ReplicaState.GONE)
                             .sorted(RosterEntry.BY_ID)
                             .toList());
+            assertThat(old.apply(copies.getLast().since(old))).isEqualTo(copies.getLast());
+            assertThat(copies.getLast().apply(old.since(copies.getLast()))).isEqualTo(old);
         }
     }
 
@@ -44,10 +46,12 @@ class RosterTableTest {
     void oneChangeAmongAThousandReplicasIsOneEntry() {
         IntStream.range(0, 1_000).forEach(replica -> put(replica, ReplicaState.SERVING));
         long version = table.version();
+        Roster before = Roster.EMPTY.apply(table.since(0));
 
         put(7, ReplicaState.BENCHED);
 
         assertThat(table.since(version).changes()).extracting(RosterEntry::id).containsExactly("replica-7");
+        assertThat(before.apply(table.since(version)).since(before)).isEqualTo(table.since(version));
     }
 
     @Test

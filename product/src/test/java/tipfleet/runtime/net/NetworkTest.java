@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -71,6 +72,30 @@ class NetworkTest {
         first.close();
         listen(plain, first.endpoint().port());
         assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+    }
+
+    @Test
+    void aLinkMovesToItsHandlersLoopAndLosesNoMessage() throws Exception {
+        EventLoop own = Transport.eventLoops("own", 1).next();
+        LinkHandler<Note, Note> echo = new Quiet() {
+            @Override
+            public EventLoop ownLoop() {
+                return own;
+            }
+
+            @Override
+            public void received(Link<Note> link, Note note) {
+                link.send(own.inEventLoop() ? note : new Empty());
+            }
+        };
+        open.add(() -> Transport.stop(own));
+        for (Credentials credentials : List.of(plain, certified("ours"))) {
+            Listener listener = open.add(Network.loopback(credentials).listen(loops, 0, List.of(ECHO.handledBy(echo))));
+            for (int links = 0; links < 20; links++) {
+                dial(credentials, listener.endpoint());
+                assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+            }
+        }
     }
 
     @Test

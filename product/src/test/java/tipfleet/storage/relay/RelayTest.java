@@ -92,7 +92,7 @@ class RelayTest {
         far.store(BLOCK);
         Peer distant = new Peer("far", far.peer.api(), far.peer.relay(), "another");
         replica.relay.sources(
-                new Sources(List.of(fleet.node("near").peer), List.of(), List.of(), List.of(), List.of(distant)));
+                new Sources(List.of(fleet.node("near").peer), List.of(), List.of(), List.of(), List.of(distant), null));
 
         assertArrives(replica.fetch(BLOCK), replica, BLOCK);
 
