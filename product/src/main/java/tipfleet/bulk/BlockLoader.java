@@ -17,11 +17,14 @@ import tipfleet.bulk.BlockInput.Raw;
 import tipfleet.bulk.LoadedInput.Entry;
 import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.blockfile.BinaryBlock;
+import tipfleet.storage.blockfile.BlockEncoder;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.InvalidBlockException;
 import tipfleet.storage.blockjson.BlockJson;
@@ -32,7 +35,11 @@ final class BlockLoader {
     /** A block in flight takes up to about five times its size in the input. */
     private static final int ROOM_KIB = Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 / 1024);
 
-    private static final int ROOM_KIB_PER_JOB = 128 << 10;
+    private static final int ROOM_KIB_PER_JOB = 64 << 10;
+
+    /** A smaller block counts as this much, so that a job has 32 uploads under way at most. */
+    private static final int LEAST_KIB = ROOM_KIB_PER_JOB / 32;
+
     private static final int MOST_STARTED = 1_024;
 
     private record Encoded(EncodedBlock block, long stateFrom) {}
@@ -96,7 +103,7 @@ final class BlockLoader {
                         .orElse(List.of());
             }
             Entry noted = place < earlier.size() ? earlier.get(place) : null;
-            int kib = Math.clamp(raw.bytes().length() / 1024, 1, roomKib);
+            int kib = Math.clamp(raw.bytes().length() / 1024, LEAST_KIB, roomKib);
             ImportJobs.acquire(room, kib);
             started.add(jobs.start(() -> {
                 try {
@@ -146,7 +153,11 @@ final class BlockLoader {
         private Encoded encode(Raw raw) throws IOException {
             try {
                 BlockJson.Exported parsed = raw.parse();
-                return new Encoded(EncodedBlock.of(parsed.block()), parsed.stateFrom());
+                Block block = parsed.block();
+                long binaryBytes = raw.binary() ? raw.bytes().length() : BinaryBlock.size(block);
+                return new Encoded(
+                        new BlockEncoder(block.header(), binaryBytes, BlockEncoder.Listener.NONE).finish(block),
+                        parsed.stateFrom());
             } catch (MalformedBlockException | InvalidBlockException e) {
                 throw new SetupException(label + " " + raw.number() + ": " + e.getMessage(), e);
             }

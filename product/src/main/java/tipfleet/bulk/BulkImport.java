@@ -47,10 +47,10 @@ public final class BulkImport implements AutoCloseable {
         this.shards = Shards.ofFleet(fleet.toString());
         this.policy = policy;
         this.share = share;
-        builder = new BulkBuilder(policy, shards, archive, scratch);
         blockNotes = new ImportNotes<>(archive, new Codec<>(LoadedInput.Note.class));
         inputNotes = new ImportNotes<>(archive, new Codec<>(Loaded.class));
         jobs = new ImportJobs(jobCount);
+        builder = new BulkBuilder(policy, shards, archive, scratch, jobs);
     }
 
     /** Any thread may ask. */
@@ -94,7 +94,7 @@ public final class BulkImport implements AutoCloseable {
         Stream<Hash> terms =
                 Stream.concat(inputs.stream().map(LoadedInput::digest), Stream.of(new Hash(0, 0, firstSequence, end)));
         String plan = ImportNotes.name(Hash.sha256(terms.map(Hash::toBytes).toList()));
-        BulkIndexer indexer = new BulkIndexer(builder, shards, archive, jobs, share, plan, machine -> {
+        BulkIndexer indexer = new BulkIndexer(builder, shards, archive, jobs, share, plan, progress, machine -> {
             requireUnchanged();
             waitingFor(machine);
         });
@@ -106,7 +106,8 @@ public final class BulkImport implements AutoCloseable {
             List<Segment> wave = nextWave(blocks, next, end);
             taken.with(
                     wave.stream().flatMap(segment -> segment.entries().stream()).toList());
-            indexer.add(wave);
+            indexer.add(
+                    builder.joinSmall(wave), wave.getLast().entries().getLast().sequence() == end - 1);
         }
         builder.requireArchived(indexer.catalog());
         requireUnchanged();

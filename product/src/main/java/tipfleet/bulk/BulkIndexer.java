@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Shards;
@@ -20,6 +20,7 @@ import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.build.BulkBuilder;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunFormat;
 import tipfleet.storage.run.Segment;
 import tipfleet.storage.run.SizedRun;
@@ -32,6 +33,9 @@ import tipfleet.storage.run.SortedRun;
 final class BulkIndexer {
     private static final int DELETIONS_AT_ONCE = 64;
 
+    /** One downloads its blocks while the other computes. */
+    private static final int TASKS_PER_JOB = 2;
+
     /** The bytes that one machine has added to each of a round's runs. */
     record Sizes(List<Long> bytes) {}
 
@@ -41,6 +45,7 @@ final class BulkIndexer {
     private final ImportJobs jobs;
     private final ImportShare share;
     private final String plan;
+    private final ImportProgress progress;
     private final ImportShare.Waiting waiting;
     private final LongAdder cutBlocks = new LongAdder();
     private Catalog catalog = Catalog.EMPTY;
@@ -53,6 +58,7 @@ final class BulkIndexer {
             ImportJobs jobs,
             ImportShare share,
             String plan,
+            ImportProgress progress,
             ImportShare.Waiting waiting) {
         this.builder = builder;
         this.shards = shards;
@@ -60,6 +66,7 @@ final class BulkIndexer {
         this.jobs = jobs;
         this.share = share;
         this.plan = plan;
+        this.progress = progress;
         this.waiting = waiting;
     }
 
@@ -73,7 +80,7 @@ final class BulkIndexer {
     }
 
     /** Cuts the next segments, and does all the merges that this makes due. */
-    void add(List<Segment> segments) throws IOException {
+    void add(List<Segment> segments, boolean last) throws IOException {
         long blocksAfter = cutBlocks.sum()
                 + segments.stream()
                         .mapToLong(segment -> segment.entries().size())
@@ -94,9 +101,9 @@ final class BulkIndexer {
         }
         catalog = catalog.with(cut);
 
-        for (List<SizedRun> due = builder.merges(catalog, this::sample);
+        for (List<SizedRun> due = builder.merges(catalog, this::sample, last);
                 !due.isEmpty();
-                due = builder.merges(catalog, this::sample)) {
+                due = builder.merges(catalog, this::sample, last)) {
             merge(due);
         }
     }
@@ -120,10 +127,13 @@ final class BulkIndexer {
 
     private void merge(List<SizedRun> due) throws IOException {
         Catalog before = catalog;
-        catalog = before.with(round(
-                due,
-                due.stream().flatMap(each -> each.run().parts()).toList(),
-                part -> List.of(new SizedRun(part.run(), 0, builder.merge(before, part)))));
+        List<Part> parts = due.stream().flatMap(each -> each.run().parts()).toList();
+        AtomicInteger left = new AtomicInteger(share.of(parts).size());
+        catalog = before.with(round(due, parts, part -> {
+            long bytes = builder.merge(before, part);
+            progress.doing("merging, with " + left.decrementAndGet() + " parts left in this round");
+            return List.of(new SizedRun(part.run(), 0, bytes));
+        }));
         Set<SizedRun> kept = Set.copyOf(catalog.runs());
         List<SizedRun> replaced =
                 before.runs().stream().filter(each -> !kept.contains(each)).toList();
@@ -138,13 +148,13 @@ final class BulkIndexer {
                         .map(each -> each.run().name().getBytes(UTF_8))
                         .toList()));
         if (notes.read(share.noteName(step)).isEmpty()) {
-            List<Future<List<SizedRun>>> started = share.of(tasks).stream()
-                    .map(task -> jobs.start(() -> jobs.compute(() -> ImportJobs.retrying(() -> work.with(task)))))
-                    .toList();
-            Map<SortedRun, Long> built = new HashMap<>();
-            for (Future<List<SizedRun>> task : started) {
-                Parallel.await(task).forEach(each -> built.merge(each.run(), each.bytes(), Long::sum));
-            }
+            Map<SortedRun, Long> built = Parallel.map(
+                            share.of(tasks),
+                            TASKS_PER_JOB * jobs.count,
+                            task -> ImportJobs.retrying(() -> work.with(task)))
+                    .stream()
+                    .flatMap(List::stream)
+                    .collect(Collectors.toMap(SizedRun::run, SizedRun::bytes, Long::sum));
             notes.write(
                     share.noteName(step),
                     new Sizes(runs.stream()

@@ -3,6 +3,7 @@ package tipfleet.bulk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -10,42 +11,34 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.build.BulkBuilder;
+import tipfleet.storage.parts.ArchiveTurns.Work;
 
-/** The threads of an import. Only so many compute at once, while more may wait for the archive. */
-final class ImportJobs implements AutoCloseable {
+/** The threads on which an import computes. Whatever only waits for the archive has a virtual thread. */
+final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ImportJobs.class);
-    private static final int THREADS_PER_JOB = 16;
     private static final int TRIES = 6;
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
-    interface Task<T> {
-        T run() throws IOException;
-    }
-
     final int count;
-    private final Semaphore cores;
-    private final ExecutorService threads;
+    private final ExecutorService cores;
+    private final ExecutorService waiters = Executors.newVirtualThreadPerTaskExecutor();
 
     ImportJobs(int count) {
         this.count = count;
-        cores = new Semaphore(count, true);
-        threads = Executors.newFixedThreadPool(
-                count * THREADS_PER_JOB,
-                Thread.ofPlatform().name("import-", 0).daemon().factory());
+        cores = Executors.newFixedThreadPool(
+                count, Thread.ofPlatform().name("import-", 0).daemon().factory());
     }
 
-    <T> Future<T> start(Task<T> task) {
-        return threads.submit(task::run);
+    <T> Future<T> start(Work<T> task) {
+        return waiters.submit(task::run);
     }
 
-    <T> T compute(Task<T> task) throws IOException {
-        acquire(cores, 1);
-        try {
-            return task.run();
-        } finally {
-            cores.release();
-        }
+    @Override
+    public <T> T compute(Work<T> job) throws IOException {
+        return Parallel.await(cores.submit(job::run));
     }
 
     static void acquire(Semaphore semaphore, int permits) throws InterruptedIOException {
@@ -58,7 +51,7 @@ final class ImportJobs implements AutoCloseable {
     }
 
     /** Among millions of requests to a bucket, some fail. */
-    static <T> T retrying(Task<T> task) throws IOException {
+    static <T> T retrying(Work<T> task) throws IOException {
         for (int tries = 1; ; tries++) {
             try {
                 return task.run();
@@ -74,7 +67,9 @@ final class ImportJobs implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
-        threads.close();
+        for (ExecutorService threads : List.of(waiters, cores)) {
+            threads.shutdownNow();
+            threads.close();
+        }
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.DurableFiles;
 
@@ -32,9 +33,13 @@ public final class FolderStore implements ObjectStore {
     private static final Duration ABANDONED_DRAFT_AGE = Duration.ofHours(1);
     private static final int NAMING_ATTEMPTS = 5;
 
+    /** A look for abandoned drafts reads every other writer's too. */
+    private static final int WRITES_PER_SWEEP = 256;
+
     private final Path root;
     private final Path drafts;
     private final TimedCalls calls;
+    private final AtomicLong writes = new AtomicLong();
 
     /** Touches no file. Only writing the marker makes the folder, so one that is moved away under a write stays away. */
     public FolderStore(Path folder) {
@@ -161,7 +166,9 @@ public final class FolderStore implements ObjectStore {
             Path draft = drafts.resolve(UUID.randomUUID().toString());
             try (InputStream in = content.call()) {
                 try (OutputStream out = Files.newOutputStream(draft)) {
-                    deleteAbandonedDrafts(Files.getLastModifiedTime(draft).toInstant());
+                    if (writes.getAndIncrement() % WRITES_PER_SWEEP == 0) {
+                        deleteAbandonedDrafts(Files.getLastModifiedTime(draft).toInstant());
+                    }
                     if (!Checksum.copy(in, out).equals(checksum)) {
                         throw new IOException("the bytes do not match their checksum");
                     }

@@ -1,30 +1,29 @@
 package tipfleet.storage.build;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Parallel;
-import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedMembers;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.cache.Retention;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.DiskBudget;
@@ -32,6 +31,7 @@ import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.duty.HistoryPressure;
 import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.index.MergeRule;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parts.ArchiveTurns;
@@ -51,16 +51,29 @@ import tipfleet.storage.run.SortedRun;
 
 /** Cuts and merges runs straight into the archive, for a tool that has no replica. Any thread may use it. */
 public final class BulkBuilder {
-    private static final int DOWNLOADS_AT_ONCE = 16;
+    private static final int UPLOADS_AT_ONCE = 16;
+
+    /** Every pass scans all of a segment's transactions, so it gets more memory than a replica can spare. */
+    private static final long PASS_BYTES = 512 << 20;
+
+    private static final long JOINED_BYTES = 128 << 20;
+
+    /** Runs a job on a platform thread, once a core is free. */
+    public interface Cores {
+        <T> T compute(ArchiveTurns.Work<T> job) throws IOException;
+    }
 
     private final RunPolicy policy;
     private final Shards shards;
     private final ObjectStore archive;
     private final Path scratch;
+    private final Cores cores;
     private final ArchivedRuns archived;
     private final PartFiles files;
 
-    public BulkBuilder(RunPolicy policy, Shards shards, ObjectStore archive, Path scratch) throws IOException {
+    public BulkBuilder(RunPolicy policy, Shards shards, ObjectStore archive, Path scratch, Cores cores)
+            throws IOException {
+        this.cores = cores;
         this.policy = policy;
         this.shards = shards;
         this.archive = archive;
@@ -80,43 +93,55 @@ public final class BulkBuilder {
 
     /** They are laid out for a fleet that shares its history, and a small one reads those too. */
     public List<SizedRun> runsOf(Segment segment) {
-        return policy.cut(segment, shards, true, true);
+        Segment first = policy.firstSegment(segment.entries());
+        int level = first == null || first.equals(segment) ? 0 : 1;
+        return policy.cut(segment, shards, true, true).stream()
+                .map(each -> new SizedRun(each.run(), level, each.bytes()))
+                .toList();
     }
 
-    /** Uploads the segment's runs, parity and bundles, and returns the size of each run. The archive must have its blocks. */
+    /** Joins the small segments that would be merged next, since one cut of them all spares that merge. */
+    public List<Segment> joinSmall(List<Segment> segments) {
+        return segments.stream()
+                .gather(Gatherers.windowFixed(policy.fanIn()))
+                .flatMap(group -> {
+                    Segment joined = new Segment(group.stream()
+                            .flatMap(each -> each.entries().stream())
+                            .toList());
+                    return group.size() == policy.fanIn() && joined.bytes() <= JOINED_BYTES
+                            ? Stream.of(joined)
+                            : group.stream();
+                })
+                .toList();
+    }
+
+    /** Uploads the segment's runs, parity and bundles, and returns the size of each part, under its run. The archive must have its blocks. */
     public List<SizedRun> cut(Segment segment) throws IOException {
-        Path folder = Files.createTempDirectory(scratch, "segment");
-        try (Resources open = new Resources()) {
-            Map<BlockInfo, BlockFile> blocks = new HashMap<>();
-            Parallel.forEach(segment.finalBlocks(), DOWNLOADS_AT_ONCE, block -> download(block, folder));
-            for (BlockInfo block : segment.finalBlocks()) {
-                blocks.put(block, new BlockFile(block, ByteSource.of(open.add(FileChannel.open(path(block, folder))))));
+        List<BlockInfo> all = segment.finalBlocks();
+        try (FetchedBlocks blocks = new FetchedBlocks(archive, scratch)) {
+            List<BlockInfo> missing = blocks.fetch(all);
+            if (!missing.isEmpty()) {
+                throw lost("block " + missing.getFirst());
             }
-            SegmentCutter.Blocks reader = new SegmentCutter.Blocks() {
-                @Override
-                public <T> T read(BlockInfo block, SegmentCutter.Reading<T> reading) throws IOException {
-                    return reading.from(Objects.requireNonNull(blocks.get(block)));
-                }
-            };
-            new ProtectedBlocks(archive).protect(segment.finalBlocks(), ProtectedBlocks.Originals.NONE, files);
+            new ProtectedBlocks(archive).protectFetched(all, blocks::bytes, files);
             new ArchivedMembers(archive)
-                    .uploadBundles(
-                            segment.finalBlocks(),
-                            block -> reader.read(block, BlockFile::ethereum),
-                            ArchivedRuns.TIMEOUT);
-            return cut(segment, reader);
-        } finally {
-            Folders.delete(folder);
+                    .uploadBundles(all, block -> blocks.read(block, BlockFile::ethereum), ArchivedRuns.TIMEOUT);
+            return cut(segment, blocks);
         }
     }
 
-    /** Merges that are due and need nothing of each other, so that all can run at once. None are left when it gives none. */
-    public List<SizedRun> merges(Catalog catalog, MergePlanner.Sampler sampler) {
+    /** Merges that are due and need nothing of each other, so that all can run at once. Once the catalog is {@code complete}, none are left when it gives none. */
+    public List<SizedRun> merges(Catalog catalog, MergePlanner.Sampler sampler, boolean complete) {
         Set<SortedRun> built = catalog.runs().stream().map(SizedRun::run).collect(Collectors.toSet());
         MergePlanner planner =
                 new MergePlanner(policy, true, true, true, run -> built.contains(run) ? sampler.hashFormat(run) : null);
         List<SizedRun> merges = new ArrayList<>();
-        for (List<SizedRun> more = planner.merges(catalog); merges.addAll(more); ) {
+        List<SizedRun> more = planner.merges(catalog).stream()
+                .flatMap(due -> due.run().kind().isBase()
+                        ? fold(due.run().kind(), catalog, planner, complete).stream()
+                        : Stream.of(due))
+                .toList();
+        while (merges.addAll(more)) {
             more = planner.merges(catalog.with(merges)).stream()
                     .filter(next -> next.level() <= MergePlanner.PERIOD_LEVEL)
                     .filter(next ->
@@ -126,6 +151,20 @@ public final class BulkBuilder {
         return merges;
     }
 
+    /** Each fold writes the whole base again, and nobody searches yet. So many periods wait, and go in together. */
+    private Optional<SizedRun> fold(Index base, Catalog catalog, MergePlanner planner, boolean complete) {
+        List<SizedRun> waiting = catalog.runs(base.source()).stream()
+                .filter(each -> each.level() == MergePlanner.PERIOD_LEVEL && !catalog.isFolded(each.run()))
+                .toList();
+        return complete || waiting.size() >= policy.fanIn() * policy.fanIn()
+                ? planner.plan(
+                        base,
+                        Stream.concat(catalog.runs(base).stream(), waiting.stream())
+                                .toList(),
+                        MergePlanner.BASE_LEVEL)
+                : Optional.empty();
+    }
+
     /** See {@link MergePlanner.Sampler}. */
     public @Nullable RunFormat sample(Catalog catalog, SortedRun run) {
         return new KeySampler(archived, () -> catalog, HistoryTiming.DEFAULT).hashFormat(run);
@@ -133,10 +172,13 @@ public final class BulkBuilder {
 
     /** Uploads one part of a merge, unless the archive has it, and returns its size. */
     public long merge(Catalog catalog, Part part) throws IOException {
-        if (!archived.has(part)) {
-            new MergeSource(files, () -> catalog, policy, unpaced()).build(List.of(part), PartFiles.Draft::upload);
+        if (archived.has(part)) {
+            return confirmedSize(part);
         }
-        return confirmedSize(part);
+        AtomicLong size = new AtomicLong();
+        new MergeSource(files, () -> catalog, policy, unpaced())
+                .build(List.of(part), draft -> size.set(upload(draft).bytes()));
+        return size.get();
     }
 
     /** Throws unless the archive has all of the catalog's runs. */
@@ -162,32 +204,59 @@ public final class BulkBuilder {
         ArchivedRuns.delete(archive, run, ArchivedRuns.TIMEOUT);
     }
 
-    /** Only lists keep transactions whole, since the hash index would drop them again. */
+    /** An import of a few large segments has more cores than segments, so the passes go side by side. */
     private List<SizedRun> cut(Segment segment, SegmentCutter.Blocks blocks) throws IOException {
-        List<SizedRun> runs = runsOf(segment);
-        Map<SortedRun, Long> sizes = new HashMap<>();
-        DutyCycle pace = unpaced();
-        for (boolean whole : List.of(false, true)) {
-            SegmentCutter cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
-            CompactionFilter compaction = new CompactionFilter(policy, whole ? cutter::body : null);
-            List<Part> parts = runs.stream()
-                    .filter(each -> whole == (each.run().kind().mergeRule() == MergeRule.THINNED))
+        List<List<Part>> passes = new ArrayList<>();
+        for (boolean whole : List.of(true, false)) {
+            List<Part> parts = runsOf(segment).stream()
                     .flatMap(each -> each.run().parts())
+                    .filter(part -> keepsWhole(part) == whole)
                     .toList();
-            cutter.cut(parts, (part, entries) -> {
-                try (PartFiles.Draft draft = files.write(
-                        part,
-                        shards,
-                        pace,
-                        writer -> compaction.write(part.run().kind(), entries, writer))) {
-                    draft.upload();
-                }
-                sizes.merge(part.run(), confirmedSize(part), Long::sum);
-            });
+            passes.addAll(new SegmentCutter(segment, shards, whole, blocks, unpaced()).passes(parts, PASS_BYTES));
         }
-        return runs.stream()
-                .map(each -> each.withBytes(sizes.getOrDefault(each.run(), 0L)))
+        return Parallel.map(passes, passes.size(), pass -> cores.compute(() -> cut(segment, blocks, pass))).stream()
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    private List<SizedRun> cut(Segment segment, SegmentCutter.Blocks blocks, List<Part> pass) throws IOException {
+        boolean whole = keepsWhole(pass.getFirst());
+        DutyCycle pace = unpaced();
+        SegmentCutter cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
+        CompactionFilter compaction = new CompactionFilter(policy, whole ? cutter::body : null);
+        List<SizedRun> sizes = new ArrayList<>();
+        Queue<Future<SizedRun>> uploads = new ArrayDeque<>();
+        cutter.cutInOnePass(pass, (part, entries) -> {
+            if (uploads.size() == UPLOADS_AT_ONCE) {
+                sizes.add(Parallel.await(uploads.remove()));
+            }
+            uploads.add(Parallel.start(
+                    files.write(
+                            part,
+                            shards,
+                            pace,
+                            writer -> compaction.write(part.run().kind(), entries, writer)),
+                    draft -> {
+                        try (draft) {
+                            return upload(draft);
+                        }
+                    }));
+        });
+        for (Future<SizedRun> upload : uploads) {
+            sizes.add(Parallel.await(upload));
+        }
+        return sizes;
+    }
+
+    /** Only lists keep transactions whole, since the hash index would drop them again. */
+    private static boolean keepsWhole(Part part) {
+        return part.run().kind().mergeRule() == MergeRule.THINNED;
+    }
+
+    private SizedRun upload(PartFiles.Draft draft) throws IOException {
+        draft.upload();
+        Part part = draft.part();
+        return new SizedRun(part.run(), 0, part.canRebuild() ? draft.sizeBytes() : confirmedSize(part));
     }
 
     private long confirmedSize(Part part) throws IOException {
@@ -199,19 +268,9 @@ public final class BulkBuilder {
                 .sizeBytes();
     }
 
-    private void download(BlockInfo block, Path folder) throws IOException {
-        if (!new ProtectedBlocks(archive).download(block, path(block, folder), ArchivedRuns.TIMEOUT)) {
-            throw lost("block " + block);
-        }
-    }
-
     private static IOException lost(String what) {
         return new IOException(
                 "the archive has lost " + what + "; delete its " + ArchiveKeys.IMPORTS + " and run the import again");
-    }
-
-    private static Path path(BlockInfo block, Path folder) {
-        return folder.resolve(Long.toString(block.height()));
     }
 
     private static DutyCycle unpaced() {

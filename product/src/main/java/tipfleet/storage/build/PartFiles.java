@@ -52,6 +52,10 @@ public final class PartFiles implements ScratchFiles {
             return part;
         }
 
+        long sizeBytes() throws IOException {
+            return Files.size(path);
+        }
+
         void upload() throws IOException {
             send(part, path, Checksum.of(path));
         }

@@ -86,8 +86,18 @@ public final class ArchivedParity {
                 : Optional.empty();
     }
 
+    /** Gives all of a block's pieces in order, and returns whether they were sound. */
+    @FunctionalInterface
+    interface Pieces {
+        boolean read(BlockInfo block, ArchivedBlocks.PieceSink sink) throws IOException;
+    }
+
     /** Reads the stripe's blocks back, and uploads their parity if all are sound. Returns those that are not. */
     List<BlockInfo> write(Stripe stripe, ScratchFiles scratch) throws IOException {
+        return write(stripe, (block, sink) -> blocks.isSound(block, TIMEOUT, sink), scratch);
+    }
+
+    List<BlockInfo> write(Stripe stripe, Pieces pieces, ScratchFiles scratch) throws IOException {
         long bytes = ParityHeader.length(stripe) + stripe.longestBytes();
         return scratch.withScratch(bytes, path -> {
             try (ParityDraft draft = new ParityDraft(stripe, path)) {
@@ -98,8 +108,8 @@ public final class ArchivedParity {
                             * Math.min(stripe.readsAtOnce(), stripe.blocks().size())
                             / bytesPerSecond);
                 };
-                List<BlockInfo> unsound = Parallel.filter(
-                        stripe.blocks(), stripe.readsAtOnce(), block -> !blocks.isSound(block, TIMEOUT, paced));
+                List<BlockInfo> unsound =
+                        Parallel.filter(stripe.blocks(), stripe.readsAtOnce(), block -> !pieces.read(block, paced));
                 if (!unsound.isEmpty()) {
                     return unsound;
                 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
@@ -80,6 +81,20 @@ public final class ProtectedBlocks {
                     && !write(new Stripe(kept), scratch).isEmpty()) {
                 throw new ArchiveAwayException("the archive keeps losing blocks near " + kept.getFirst());
             }
+        }
+    }
+
+    /** Writes the parity of blocks that the caller has just read back, from its verified copies. */
+    public void protectFetched(List<BlockInfo> archived, Function<BlockInfo, ByteSource> copies, ScratchFiles scratch)
+            throws IOException {
+        for (Stripe stripe : Stripe.plan(archived)) {
+            var _ = parity.write(
+                    stripe,
+                    (block, sink) -> {
+                        forEachPiece(copies.apply(block), block.sizeBytes(), sink);
+                        return true;
+                    },
+                    scratch);
         }
     }
 
@@ -221,11 +236,15 @@ public final class ProtectedBlocks {
 
     private static void copy(ByteSource source, long bytes, Path target) throws IOException {
         try (OutputStream out = Files.newOutputStream(target)) {
-            for (long at = 0; at < bytes; at += ArchivedParity.PIECE_BYTES) {
-                byte[] piece = new byte[(int) Math.min(ArchivedParity.PIECE_BYTES, bytes - at)];
-                source.read(at, piece);
-                out.write(piece);
-            }
+            forEachPiece(source, bytes, (_, piece) -> out.write(piece));
+        }
+    }
+
+    private static void forEachPiece(ByteSource source, long bytes, ArchivedBlocks.PieceSink sink) throws IOException {
+        for (long at = 0; at < bytes; at += ArchivedParity.PIECE_BYTES) {
+            byte[] piece = new byte[(int) Math.min(ArchivedParity.PIECE_BYTES, bytes - at)];
+            source.read(at, piece);
+            sink.accept(at, piece);
         }
     }
 }

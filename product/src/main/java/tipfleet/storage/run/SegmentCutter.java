@@ -2,6 +2,7 @@ package tipfleet.storage.run;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,21 +76,32 @@ public final class SegmentCutter {
 
     /** Cuts parts of the segment's runs, in the order given. */
     public void cut(List<Part> parts, Sink sink) throws IOException {
-        for (int from = 0; from < parts.size(); ) {
-            List<Part> some = onePass(parts.subList(from, parts.size()));
-            from += some.size();
-            try (Resources open = new Resources()) {
-                Map<Index, SortBuffer> buffers = new HashMap<>();
-                some.stream()
-                        .collect(Collectors.groupingBy(part -> part.run().kind()))
-                        .forEach((kind, ofKind) -> buffers.put(kind, open.add(new SortBuffer(ofKind, shards))));
-                fill(buffers);
-                for (Part part : some) {
-                    sink.accept(
-                            part,
-                            Objects.requireNonNull(buffers.get(part.run().kind()))
-                                    .sorted(part));
-                }
+        for (List<Part> pass : passes(parts, PASS_BYTES)) {
+            cutInOnePass(pass, sink);
+        }
+    }
+
+    /** Divides the parts into groups that each take one scan of the blocks, and about so much memory at most. */
+    public List<List<Part>> passes(List<Part> parts, long passBytes) throws IOException {
+        List<List<Part>> passes = new ArrayList<>();
+        for (int from = 0; from < parts.size(); from += passes.getLast().size()) {
+            passes.add(onePass(parts.subList(from, parts.size()), passBytes));
+        }
+        return passes;
+    }
+
+    /** Cuts one of the {@link #passes}. */
+    public void cutInOnePass(List<Part> some, Sink sink) throws IOException {
+        try (Resources open = new Resources()) {
+            Map<Index, SortBuffer> buffers = new HashMap<>();
+            some.stream()
+                    .collect(Collectors.groupingBy(part -> part.run().kind()))
+                    .forEach((kind, ofKind) -> buffers.put(kind, open.add(new SortBuffer(ofKind, shards))));
+            fill(buffers);
+            for (Part part : some) {
+                sink.accept(
+                        part,
+                        Objects.requireNonNull(buffers.get(part.run().kind())).sorted(part));
             }
         }
     }
@@ -100,7 +112,7 @@ public final class SegmentCutter {
     }
 
     /** The first parts, as far as they come from one scan of the blocks and fit in memory together. */
-    private List<Part> onePass(List<Part> parts) throws IOException {
+    private List<Part> onePass(List<Part> parts, long passBytes) throws IOException {
         Index first = parts.getFirst().run().kind();
 
         long bytes = 0;
@@ -108,7 +120,7 @@ public final class SegmentCutter {
         for (Part part : parts) {
             Index kind = part.run().kind();
             bytes += runBytes(kind) / part.run().partCount();
-            if (count > 0 && (bytes > PASS_BYTES || !(kind.equals(first) || (kind.isSharded() && first.isSharded())))) {
+            if (count > 0 && (bytes > passBytes || !(kind.equals(first) || (kind.isSharded() && first.isSharded())))) {
                 break;
             }
             count++;

@@ -111,7 +111,9 @@ class FolderStoreTest extends ObjectStoreContract {
         assertThat(store.listAll("", TIMEOUT)).hasSize(1);
 
         Files.setLastModifiedTime(draft, FileTime.from(Instant.now().minus(Duration.ofHours(2))));
-        store.put("second", DIGITS, TIMEOUT);
+        try (ObjectStore restarted = new FolderStore(folder.resolve("archive"))) {
+            restarted.put("second", DIGITS, TIMEOUT);
+        }
 
         assertThat(draft).doesNotExist();
     }
