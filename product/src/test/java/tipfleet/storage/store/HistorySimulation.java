@@ -229,6 +229,8 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
     private void calmDown() throws IOException {
         everyone.forEach(id -> fleet.line(id).landLateWrites());
         fleet.stores.keySet().forEach(id -> fleet.disk(id).losePowerAfter(Long.MAX_VALUE));
+        // Counts merge eight segments late, and only such a merge takes in the last piece that was filled in.
+        fleet.grow(levels == LevelPlan.RISING ? 8 * fleet.policy.segmentBlocks() : 0);
         fleet.rest();
         fleet.rest();
         Catalog catalog = fleet.catalog();
