@@ -2,7 +2,9 @@ package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,8 +18,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.runtime.control.FleetFile;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.os.BackgroundLoop;
+import tipfleet.storage.archive.FolderStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.catalog.ArchivedCatalogs;
 
 /** Forks below the final height, which a fleet follows by rewinding. */
 @Tag("long")
@@ -59,6 +71,14 @@ class DeepForkIT {
         }
         assertRight(fleet.publishBranch(ledger, tip, 3));
         fleet.awaitView(fleet.leader(), view -> view.path("alarms").isEmpty());
+        long forked = tip.height();
+        try (ObjectStore archive = new FolderStore(fleet.directory().resolve("archive"))) {
+            UpFleet.eventually(
+                    () -> new ArchivedCatalogs(archive, ArchiveRecords.newestChain(archive))
+                            .read()
+                            .top(),
+                    top -> top != null && top.block().height() > forked - 300);
+        }
     }
 
     @Test
@@ -89,6 +109,31 @@ class DeepForkIT {
         fleet.restart(fleet.feed());
         publish(left.ancestor(20), shorter);
         assertRight(shorter);
+    }
+
+    @Test
+    void aForkThatALaggingTipMakesFinalWhileItIsStagedGoesOnAsADeepOne() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        Block left = grow(shared, 25);
+        Block taken = grow(shared, 26);
+        fleet.pause("replica-0");
+        above(shared, left).forEach(fleet::publish);
+
+        try (ApiClient api = new ApiClient(Credentials.load(FleetFile.credentials(fleet.directory())));
+                StreamPublisher stream =
+                        new StreamPublisher(new FeedClient(api, fleet.url(fleet.feed())), false, _ -> {})) {
+            for (Block block : above(shared, taken)) {
+                stream.publish(
+                        BlockJson.read(new ByteArrayInputStream(block.toString().getBytes(StandardCharsets.UTF_8))));
+                if (block.height() == shared.height() + 5) {
+                    fleet.resume("replica-0");
+                    fleet.publishAndAwaitTip(left);
+                }
+            }
+            stream.finishBranch();
+        }
+        assertRight(taken);
     }
 
     @Test

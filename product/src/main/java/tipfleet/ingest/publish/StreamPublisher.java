@@ -53,7 +53,7 @@ public final class StreamPublisher implements AutoCloseable {
     private static final int MAX_PASSED = 1_024;
 
     /** @param seen the ledger when it began */
-    private record Branch(BranchPoster poster, LedgerView seen) {}
+    private record Branch(BranchPoster poster, LedgerView seen, Finality marks) {}
 
     /** @param spent whether the fleet had it as spent when its branch began */
     private record Held(BlockHeader header, Bytes json, Branch branch, boolean spent) {}
@@ -66,8 +66,8 @@ public final class StreamPublisher implements AutoCloseable {
     private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private final Set<Hash> refused = new HashSet<>();
 
-    /** The last blocks of the stream, if the fleet has left them. A deep branch may go on from there. */
-    private final SequencedSet<Hash> abandoned = new LinkedHashSet<>();
+    /** The stream's last line of blocks, while the fleet has only staged them or has left them. A deep branch may go on from there. */
+    private final SequencedSet<Hash> unserved = new LinkedHashSet<>();
 
     private @Nullable Held held;
     private @Nullable DeepStream deep;
@@ -189,14 +189,16 @@ public final class StreamPublisher implements AutoCloseable {
     /** Holds the block back, unless it cannot become the head. */
     private void take(Block block, long stateFrom) throws IOException, InterruptedException {
         toLastJson(block);
+        Held parent = held;
+        boolean goesOn = parent != null && parent.header().hash().equals(block.parent());
+        if (parent != null && (goesOn || parent.spent())) {
+            stageHeld(parent);
+        }
         if (deep != null) {
             pass(block.hash());
             deep.add(block);
             return;
-        }
-        Held parent = held;
-        if (parent != null && parent.header().hash().equals(block.parent())) {
-            stageHeld(parent);
+        } else if (parent != null && goesOn) {
             hold(block.header(), parent.branch());
             // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
             if (parent.branch().poster().hasMovedHead()) {
@@ -204,13 +206,11 @@ public final class StreamPublisher implements AutoCloseable {
             }
             return;
         }
-        if (parent != null && parent.spent()) {
-            stageHeld(parent);
-        }
+
         finishBranch();
         pass(block.parent());
-        if (!abandoned.isEmpty() && !abandoned.getLast().equals(block.parent())) {
-            abandoned.clear();
+        if (!unserved.isEmpty() && !unserved.getLast().equals(block.parent())) {
+            unserved.clear();
         }
         LedgerView ledger = ledgerAfterRewind();
         kept.noteServed(ledger);
@@ -219,11 +219,11 @@ public final class StreamPublisher implements AutoCloseable {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), terms.with(marks), ledger);
             if (receipt == null) {
-                beginDeep(new DeepStream(client, ledger, block, marks, receipts));
+                beginDeep(block, ledger, marks);
                 return;
             }
             if (receipt.status() == Receipt.Status.ABANDONED) {
-                addBounded(abandoned, block.hash(), Chain.MAX_DEAD_BLOCKS);
+                addBounded(unserved, block.hash(), Chain.MAX_DEAD_BLOCKS);
             }
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);
@@ -231,7 +231,7 @@ public final class StreamPublisher implements AutoCloseable {
             }
             ledger = client.ledger();
         }
-        hold(block.header(), new Branch(new BranchPoster(replacing(ledger).with(marks)), ledger));
+        hold(block.header(), new Branch(new BranchPoster(replacing(ledger).with(marks)), ledger, marks));
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
@@ -242,14 +242,15 @@ public final class StreamPublisher implements AutoCloseable {
         try {
             return piece.post(terms.forAncestors());
         } catch (RefusedException e) {
-            boolean isDeep = e.code().equals("fork_too_deep") || (e.isDetached() && !abandoned.isEmpty());
+            boolean isDeep = e.code().equals("fork_too_deep") || (e.isDetached() && !unserved.isEmpty());
             return mayRewind && isDeep ? null : new BranchPoster(terms).addRefused(piece, e);
         }
     }
 
     /** The fleet has no copy of the blocks that it left without serving them. */
-    private void beginDeep(DeepStream branch) throws IOException, InterruptedException {
-        for (Hash hash : abandoned) {
+    private void beginDeep(Block first, LedgerView seen, Finality marks) throws IOException, InterruptedException {
+        DeepStream branch = new DeepStream(client, seen, first, marks, receipts);
+        for (Hash hash : unserved) {
             byte[] json = kept.read(hash);
             if (json != null) {
                 branch.addAncestor(BlockJson.read(new ByteArrayInputStream(json)));
@@ -273,8 +274,22 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void stageHeld(Held block) throws IOException, InterruptedException {
-        receipts.accept(block.branch().poster().add(placement -> post(block, placement)));
+        try {
+            receipts.accept(block.branch().poster().add(placement -> post(block, placement)));
+            addBounded(unserved, block.header().hash(), Chain.MAX_DEAD_BLOCKS);
+        } catch (RefusedException e) {
+            goOnAsDeep(block, e);
+        }
         held = null;
+    }
+
+    /** A tip that lagged may have made the fork final while its branch was being staged. Any other refusal is thrown. */
+    private void goOnAsDeep(Held block, RefusedException refusal) throws IOException, InterruptedException {
+        Branch branch = block.branch();
+        if (!refusal.code().equals("fork_too_deep") || branch.seen().headOrder() == null) {
+            throw refusal;
+        }
+        beginDeep(BlockJson.read(new ByteArrayInputStream(block.json().array())), branch.seen(), branch.marks());
     }
 
     private static PostTerms replacing(LedgerView ledger) {
@@ -301,23 +316,31 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** Posts the block that is held back, if there is one, as the last of its branch. */
     public void finishBranch() throws IOException, InterruptedException {
-        if (deep != null && endsStaged) {
+        boolean staysStaged = endsStaged && held == null;
+        if (held != null) {
+            finishHeld(held);
+        }
+        if (deep != null && staysStaged) {
             deep.stage();
         } else if (deep != null) {
             deep.finish();
             deep = null;
             hasMovedHead = true;
         }
-        Held last = held;
-        if (last != null) {
-            LedgerView seen = last.branch().seen();
+    }
+
+    private void finishHeld(Held last) throws IOException, InterruptedException {
+        LedgerView seen = last.branch().seen();
+        try {
             receipts.accept(
                     last.spent() && seen.head() != null
                             ? post(last, PostTerms.returning(seen.head().hash(), seen.headOrder()))
                             : last.branch().poster().finish(placement -> post(last, placement)));
-            held = null;
             hasMovedHead = true;
+        } catch (RefusedException e) {
+            goOnAsDeep(last, e);
         }
+        held = null;
     }
 
     /** Waits until the last block that was published, or a newer one, is the tip. */
