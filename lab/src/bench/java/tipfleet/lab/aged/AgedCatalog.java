@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.PastPoints;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.ComputedBlocks;
@@ -66,14 +68,18 @@ final class AgedCatalog {
         return due.isEmpty() ? catalog : merged(catalog.with(due), level);
     }
 
-    /** The log hash is made up, like the digests that it would cover. */
+    /** The log hash covers only the entries that the chain begins with. */
     private Catalog of(Function<Index, Stream<SizedRun>> runs) {
+        long older = LogPage.start(settings.pastBlocks() - 1L);
         Settled top = blocks.settled(settings.pastHeight(-1));
         return new Catalog(
                 new PastPoints(settings).shards().salt(),
                 blocks.settled(FIRST_HEIGHT).block().header(),
                 top,
-                new LogHash(settings.pastBlocks(), top.block().hash()),
+                new LogHash(older, LogHash.EMPTY.sum())
+                        .plus(LongStream.range(older, settings.pastBlocks())
+                                .mapToObj(sequence -> blocks.settled(FIRST_HEIGHT + sequence))
+                                .toList()),
                 policy.indexes().all().stream().flatMap(runs).toList());
     }
 

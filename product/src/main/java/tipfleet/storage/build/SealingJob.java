@@ -22,6 +22,7 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.MergePlanner;
@@ -269,7 +270,11 @@ public final class SealingJob {
         source.build(toMake, draft -> {
             draft.upload();
             markUploaded(draft.part());
-            draft.keep();
+            // A disk that lacks the old base of hashes would only sync each part and evict it.
+            Index kind = draft.part().run().kind();
+            if (!(kind.isBase() && kind.isHashed())) {
+                draft.keep();
+            }
         });
     }
 

@@ -48,7 +48,10 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
                         .ifPresent(merges::add);
             }
         }
-        for (Index kind : policy.indexes().all()) {
+        // A fold of hashes takes hours, and frees next to no room.
+        for (Index kind : policy.indexes().all().stream()
+                .sorted(Comparator.comparing(Index::isHashed))
+                .toList()) {
             Index base = kind.base();
             if (folding && base != null) {
                 plan(base, foldInputs(catalog, kind, base), BASE_LEVEL).ifPresent(merges::add);

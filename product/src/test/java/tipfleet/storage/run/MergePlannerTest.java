@@ -46,6 +46,16 @@ class MergePlannerTest {
         assertThat(PLANNER.isOverdue(merge, catalog())).isTrue();
     }
 
+    @Test
+    void hashesAreFoldedLast() {
+        add(1, PERIOD);
+        runs.add(new SizedRun(new SortedRun(Indexes.TRANSACTIONS, 0, 9, 1, 0, RunFormat.hashed(100, 20)), PERIOD, 100));
+
+        assertThat(PLANNER.merges(catalog()))
+                .map(fold -> fold.run().kind())
+                .containsExactly(BASE, Indexes.TRANSACTIONS.base());
+    }
+
     private void add(int count, int level) {
         for (int i = 0; i < count; i++, next += 10) {
             runs.add(new SizedRun(new SortedRun(Indexes.HISTORY, next, next + 9, next, 0), level, 100));
