@@ -29,8 +29,10 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +113,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             Channel channel = ready.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             Object content = content(body);
             small = sink == null && body instanceof Body.Bytes(byte[] bytes) && bytes.length <= PIECE_BYTES;
-            channel.eventLoop().execute(() -> send(channel, head, content, exchange));
+            Runnable send = () -> send(channel, head, content, exchange);
+            if (small) {
+                return timedByLoop(send, exchange, deadlineNanos);
+            }
+            pool.loop.execute(send);
             return exchange.result.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } finally {
             if (!exchange.result.isDone()) {
@@ -176,6 +182,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         discard();
+    }
+
+    /**
+     * A virtual thread's own timeout would wake the JDK's timer thread twice. Only a transfer can hold its loop up on a disk, and so needs
+     * one.
+     */
+    private Answer timedByLoop(Runnable send, Exchange exchange, long deadlineNanos)
+            throws ExecutionException, TimeoutException, InterruptedException {
+        CompletableFuture<Optional<Answer>> inTime = exchange.result.thenApply(Optional::of);
+        pool.loop.execute(() -> {
+            Future<?> timer = pool.loop.schedule(
+                    () -> inTime.complete(Optional.empty()), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            var _ = inTime.whenComplete((_, _) -> timer.cancel(false));
+            send.run();
+        });
+        return inTime.get().orElseThrow(TimeoutException::new);
     }
 
     private Object content(Body body) throws IOException {
