@@ -16,6 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.cli.ArchiveOptions;
 import tipfleet.cli.SizeConverter;
+import tipfleet.lab.fleet.S3Server;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.runtime.os.FleetId;
@@ -182,7 +183,8 @@ final class AgedCommand implements Callable<Integer> {
     private void serve(ComputedHistory history) throws IOException, InterruptedException {
         try (var archive = new ComputedArchive(history, written.required().open())) {
             archive.found();
-            try (var server = new S3Server(archive, new InetSocketAddress(address, port))) {
+            try (var server =
+                    new S3Server(archive, () -> archive.requests().toString(), new InetSocketAddress(address, port))) {
                 server.setDelay(delay);
                 System.out.println("Serving --archive s3://" + S3Server.BUCKET + " --archive-endpoint " + server.url());
                 Thread.currentThread().join();
@@ -197,7 +199,10 @@ final class AgedCommand implements Callable<Integer> {
             open.add(() -> Folders.delete(folder));
             var archive = open.add(new ComputedArchive(history, new FolderStore(folder.resolve("archive"))));
             FleetId id = archive.found();
-            var server = open.add(new S3Server(archive, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+            var server = open.add(new S3Server(
+                    archive,
+                    () -> archive.requests().toString(),
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             Archive reached = open.add(new Archive(server.location(folder).open(), () -> id));
             var fleet = open.add(new SampledFleet(folder, history, reached, replicas, budgetBytes));
             if (mergedLevel < MergePlanner.BASE_LEVEL) {

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import tipfleet.lab.fleet.S3Server;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Units;
 import tipfleet.storage.duty.TaskStep;

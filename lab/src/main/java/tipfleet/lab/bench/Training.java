@@ -3,6 +3,8 @@ package tipfleet.lab.bench;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.fleet.S3Server;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.PublishLog;
 import tipfleet.lab.load.Workload;
@@ -21,12 +24,17 @@ import tipfleet.lab.synthetic.Publisher;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.FolderStore;
 
-/** Makes the JVM's ahead-of-time cache for replicas or gateways, by watching one at work in a throw-away fleet. */
+/**
+ * Makes the JVM's ahead-of-time cache for replicas or gateways, by watching one at work in a throw-away fleet. The JVM compiles early only
+ * what it has seen run. So this fleet's history soon outgrows its disks, and queries go through a gateway to peers and a bucket.
+ */
 public final class Training {
-    private static final LedgerSettings LEDGER = LedgerSettings.of(1, 2_000_000, Duration.ofMillis(500));
-    private static final Workload TRAFFIC = Workload.standard(2000, Duration.ofSeconds(10), Duration.ofSeconds(10));
-    private static final long DISK_BYTES = 1L << 30;
+    private static final LedgerSettings LEDGER = LedgerSettings.of(1, 200_000, Duration.ofMillis(50));
+    private static final Workload TRAFFIC = Workload.standard(2000, Duration.ofSeconds(30), Duration.ofSeconds(15));
+    private static final String REPLICA_DISK = "40MB";
+    private static final long DISK_BYTES = 2L << 30;
 
     private Training() {}
 
@@ -49,7 +57,7 @@ public final class Training {
         Path unfinished = Path.of(cache + ".new");
         try (var scratch = Scratch.create(scratchParent, DISK_BYTES)) {
             String recording = "-XX:AOTConfiguration=" + scratch.directory().resolve("recording");
-            watch(role, scratch.directory().resolve("fleet"), withJvmOptions(launch, "-XX:AOTMode=record", recording));
+            watch(role, scratch.directory(), withJvmOptions(launch, "-XX:AOTMode=record", recording));
             List<String> command = withJvmOptions(
                     launch,
                     "-XX:AOTMode=create",
@@ -71,8 +79,13 @@ public final class Training {
     }
 
     private static void watch(Role role, Path directory, List<String> launch) throws IOException, InterruptedException {
-        var shape = FleetSettings.onFreePorts(directory, OneCorePhase.REPLICAS, 1);
-        try (var fleet = LocalFleet.start(role == Role.GATEWAY ? shape.withGateway() : shape);
+        var shape = FleetSettings.onFreePorts(directory.resolve("fleet"), OneCorePhase.REPLICAS, 1)
+                .withGateway()
+                .with(Role.REPLICA, "--disk-budget", REPLICA_DISK);
+        try (var objects = new FolderStore(directory.resolve("archive"));
+                var bucket =
+                        new S3Server(objects, () -> "", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                var fleet = LocalFleet.start(shape.withArchive(bucket.location(directory)));
                 var api = new ApiClient(fleet.credentials());
                 var _ = Publisher.start(
                         LEDGER,
@@ -87,7 +100,7 @@ public final class Training {
                 command.addAll(0, launch);
             });
             watched.awaitListening();
-            var urls = List.of(watched.url());
+            var urls = List.of(fleet.nodes(Role.GATEWAY).getFirst().url(), watched.url());
             try (var ledger = FollowedLedger.of(urls, TRAFFIC.warmUp().plus(TRAFFIC.duration()))) {
                 new Meter().measure(ledger, urls, TRAFFIC, _ -> {});
             }

@@ -1,4 +1,4 @@
-package tipfleet.lab.aged;
+package tipfleet.lab.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,20 +42,22 @@ import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Transport;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ArchiveRefusedException;
+import tipfleet.storage.archive.ObjectStore;
 
 /**
- * Serves a computed archive as the bucket {@link #BUCKET}, with as much of S3 as the product uses. It checks no signature, so whoever
- * reaches its port may read and write. {@code /requests} gives the archive's counts.
+ * Serves a store as the bucket {@link #BUCKET}, with as much of S3 as the product uses. It checks no signature, so whoever
+ * reaches its port may read and write. {@code /requests} gives the owner's counts.
  */
-final class S3Server implements AutoCloseable {
-    static final String BUCKET = "aged";
+public final class S3Server implements AutoCloseable {
+    public static final String BUCKET = "aged";
 
     private static final String ROOT = "/" + BUCKET + "/";
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Pattern RANGE = Pattern.compile("bytes=([0-9]+)-([0-9]+)");
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private final ComputedArchive archive;
+    private final ObjectStore archive;
+    private final Supplier<String> counts;
     private volatile Duration delay = Duration.ZERO;
     private final EventLoopGroup loops = Transport.eventLoops("s3", 2);
     private final Channel listener;
@@ -66,8 +69,9 @@ final class S3Server implements AutoCloseable {
     private final LongAdder cpuNanos = new LongAdder();
     private final LongAdder sentBytes = new LongAdder();
 
-    S3Server(ComputedArchive archive, InetSocketAddress address) throws IOException {
+    public S3Server(ObjectStore archive, Supplier<String> counts, InetSocketAddress address) throws IOException {
         this.archive = archive;
+        this.counts = counts;
         listener = Transport.bind(
                 loops,
                 address,
@@ -76,26 +80,26 @@ final class S3Server implements AutoCloseable {
     }
 
     /** No answer begins sooner than that after its request. */
-    void setDelay(Duration least) {
+    public void setDelay(Duration least) {
         delay = least;
     }
 
     /** How a node reaches it, with a file of made-up keys in that folder. */
-    ArchiveLocation location(Path folder) throws IOException {
+    public ArchiveLocation location(Path folder) throws IOException {
         Path keys = Files.writeString(
                 folder.resolve("keys"), "[default]\naws_access_key_id = any\naws_secret_access_key = any\n");
         return ArchiveLocation.s3("s3://" + BUCKET, url(), "us-east-1", keys);
     }
 
-    long cpuNanos() {
+    public long cpuNanos() {
         return cpuNanos.sum();
     }
 
-    long sentBytes() {
+    public long sentBytes() {
         return sentBytes.sum();
     }
 
-    URI url() {
+    public URI url() {
         var address = (InetSocketAddress) listener.localAddress();
         return URI.create("http://" + address.getHostString() + ":" + address.getPort());
     }
@@ -158,7 +162,7 @@ final class S3Server implements AutoCloseable {
         try {
             return answer(call, content);
         } catch (ArchiveRefusedException e) {
-            return Answer.error(403, "InvalidObjectState", e.getMessage());
+            return Answer.error(403, "InvalidObjectState", String.valueOf(e.getMessage()));
         } catch (IllegalArgumentException e) {
             return Answer.error(400, "InvalidRequest", e.toString());
         } catch (IOException | RuntimeException e) {
@@ -170,7 +174,7 @@ final class S3Server implements AutoCloseable {
         var target = new QueryStringDecoder(call.uri());
         if (!target.path().startsWith(ROOT)) {
             return target.path().equals("/requests")
-                    ? new Answer(200, archive.requests().toString())
+                    ? new Answer(200, counts.get())
                     : Answer.error(404, "NoSuchBucket", "");
         }
         String key = target.path().substring(ROOT.length());
