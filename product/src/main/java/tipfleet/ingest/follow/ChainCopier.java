@@ -317,9 +317,7 @@ final class ChainCopier {
         long stateFrom = ledger.stateFrom();
         Block block = from.read(header.hash());
         if (header.height() <= stateFrom) {
-            block = anvil
-                    ? new AnvilEdits(client).whole(block)
-                    : fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
+            block = fleet.startState().withPart(block, fleet.chain()::firstBlock, stateFrom, client, reader);
         }
         block = withLostAccounts(block, ledger);
         node.requireCanonical(header);

@@ -101,10 +101,7 @@ public final class NodeRange implements AutoCloseable {
             return List.of(beginsLedger ? withStartState() : reader.read(first.hash()));
         } else if (last.height() < stateFrom) {
             Block block = reader.read(node.header(last.height() + 1).hash());
-            return List.of(
-                    node.isAnvil()
-                            ? new AnvilEdits(client).whole(block)
-                            : state.withPart(block, first, stateFrom, node, reader));
+            return List.of(state.withPart(block, () -> first, stateFrom, client, reader));
         }
         strides = strides == null ? new CatchUp(node, reader, last, lastHeight) : strides;
         return Objects.requireNonNull(strides.next()).blocks();

@@ -75,8 +75,18 @@ final class StartState {
         return new FirstPart(state.part(0, parts), parts == 1 ? 0 : first.height() + parts - 1);
     }
 
-    /** Adds its part to a block that is above the first, and not above {@code stateFrom}. */
-    synchronized Block withPart(Block block, BlockHeader first, long stateFrom, EthereumNode node, BranchReader reader)
+    /** Adds its part to a block that is above the first, and not above {@code stateFrom}. With anvil, that is every account. */
+    Block withPart(
+            Block block, AnvilEdits.Read<BlockHeader> first, long stateFrom, NodeClient client, BranchReader reader)
+            throws InterruptedException {
+        EthereumNode node = new EthereumNode(client);
+        return node.isAnvil()
+                ? new AnvilEdits(client).whole(block)
+                : withPartOfFile(block, first.run(), stateFrom, node, reader);
+    }
+
+    private synchronized Block withPartOfFile(
+            Block block, BlockHeader first, long stateFrom, EthereumNode node, BranchReader reader)
             throws InterruptedException {
         SortedState state = checked(requireFile(stateFrom), first, node);
         changes.put(block.hash(), changesOf(block));
