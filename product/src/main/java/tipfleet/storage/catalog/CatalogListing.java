@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 
@@ -46,12 +47,26 @@ final class CatalogListing {
                 listed.addAll(page);
                 more = page.size() == wanted;
                 after = more ? page.getLast().key() : null;
-                wanted -= (int) own(page).stream()
-                        .filter(each -> CatalogFormat.stamp(each.key()).isOf(chain.get()))
-                        .count();
+                wanted -= own(page).size();
             }
         }
+        listed.addAll(sinceRewind(own(listed), timeout));
         return bestFirst(listed);
+    }
+
+    /** Catalogs that a rewind has cut list before the first ones after it. Listing by spans finds those without running past the last key. */
+    private List<StoredObject> sinceRewind(List<StoredObject> found, Duration timeout) throws IOException {
+        List<StoredObject> more = new ArrayList<>();
+        if (found.size() == NEWEST) {
+            LogStamp worst = CatalogFormat.stamp(found.getLast().key());
+            RewindPoint rewind = worst.cutBy(chain.get());
+            for (long span = worst.settledCount() / CatalogFormat.SPAN_ENTRIES;
+                    rewind != null && span >= rewind.settledCount() / CatalogFormat.SPAN_ENTRIES;
+                    span--) {
+                more.addAll(archive.listAll(CatalogFormat.TWO.spanPrefix(span * CatalogFormat.SPAN_ENTRIES), timeout));
+            }
+        }
+        return more;
     }
 
     /**

@@ -77,6 +77,27 @@ class DeleteMarkersTest {
     }
 
     @Test
+    void sealingGoesOnAfterARewindBelowEveryCatalog(@TempDir Path folder) throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 2, 1, 1L << 32)) {
+            fleet.found(1);
+            fleet.raiseLevel();
+            fleet.grow(24);
+            fleet.rest();
+            fleet.bucket.keepVersions(MOST_PASSED);
+            for (int old = 0; old <= MOST_PASSED; old++) {
+                fleet.bucket.delete("catalogs/2/older/" + old, TIMEOUT);
+            }
+
+            fleet.rewindTo(1);
+            fleet.grow(9);
+
+            assertThat(fleet.catalog().topHeight())
+                    .isGreaterThan(fleet.chain.get(1).height());
+            assertThat(fleet.bucket.slowListings()).isEmpty();
+        }
+    }
+
+    @Test
     void onlyANewLeadersFirstCollectionPassesTheMarkersOfOldRecords() throws IOException {
         FakeObjectStore bucket = new FakeObjectStore();
         bucket.keepVersions(MOST_PASSED);
