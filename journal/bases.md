@@ -71,7 +71,7 @@ it folded all four bases, and kept every promise over 106,058 checked answers.
 
 ## Open
 
-- No fold of full size has run in a fleet.
+- A fold of full size has run on [one replica](full-size-folds.md), but not in a fleet.
 - Heads are rewritten every period, 0.74 TB each time. With ten times the accounts, several periods wait, and each costs a first page a filter.
 - A fleet of up to seven cuts pointers, so its heads are pointers. A fold could fetch the transactions while the blocks are still on its disks.
 - Backups copy every base anew, though the runs alone could rebuild them. Leaving them out would make a restored fleet refuse old queries until it had folded.

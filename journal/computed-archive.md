@@ -29,6 +29,11 @@ can then compare entries and sizes with parts cut from real blocks. It would sho
 The model needed little: a past block is a block with a negative sequence, whose payments are computed as they are read. The age is added to the checksum in a synthetic block's hash,
 so ledgers with no past keep their hashes, and no publisher or client has an option for it.
 
+## Digests
+
+Every block's digest is in a record that replicas download, and true ones would take SHA-256 over 310 TB. At first they were made up, and the server refused whole reads, so each scrub raised an alarm. A switch in the product would have hidden
+the scrub's cost too. Now the digest is that of zeros, and the server gives zeros to the aligned reads of 1 MiB that only a check makes. The XOR of a stripe is then zeros as well.
+
 ## Two replicas of 400
 
 Four hundred full stores would take 2 TB. With one store and silent peers, either the keys are its first shards', which is the best case, or it reads in the archive what the
