@@ -56,6 +56,36 @@ The tip was never over 2.4 s late. A share over 100% shows that the capacity was
 **The restart misses its bar** of 85% in one run of two, and in both, requests were still refused 35 s after the return. In the worse run the survivors used all their quota, and their rate went between 1,900 and 3,800 a second with nothing changed.
 The returning replicas gave about 40% of their quota to the compilers, and a fifth to queries. A quota does not scale that work down, so the run ends within their first 8 s of a whole core. It has not been run with whole cores.
 
+Two later runs gave 55% and 128%, of capacities that were measured as 19,200 and 12,500 a second. The worse run's low point was the rig's: three starting JVMs took three of its four cores, and the survivors got under three quarters of their quota.
+Before that the survivors gave 67% for 10 s and then 100 to 110%, with the compiler busy throughout. Requests were still refused 45 s after the return, which is 9 s of a whole core.
+
+## Calls for old history
+
+On 45 real one-core machines with a year of history, the fleet collapsed at its usual load. A call leaves the window when it waits for an owner or the archive, and most of its work comes after that.
+So replicas began every call, and half were worked on and then refused. Gateways sent more of them to replicas that were no owners, which tripled the searches.
+
+| Option | |
+| --- | --- |
+| Keep such calls in the window | A gateway cannot tell an old hash from a recent one, so a hung archive would stop both |
+| A fixed number at once | A hung archive would fill it, and refuse the calls that owners can answer. The right number also differs tenfold between machines |
+| Raise the priority of begun work | Imports and sealing would starve in its place |
+| **What the replica finishes in 120 ms, and only while its processor is full** | Chosen (`HistoryLimit`). The call is first tried with leave to ask nobody, so a refusal costs other machines nothing |
+
+These are single runs of nine replicas with a quota, over a computed year, with a client that retries. The two builds had different quotas, and the later one also asks peers less, so compare only within a build.
+
+| | Offered/s | Answered/s | Median wait | Calls refused after work, for each 100 that replicas answered | Bytes between zones |
+| --- | --- | --- | --- | --- | --- |
+| Before, 0.1 core | 1,000 | 718 | 1,049 ms | 40 | 70% |
+| | 4,000 | 1,277 | failed | 24 | 69% |
+| After, 0.2 core | 1,200 | 1,193 | 35 ms | 0 | 29% |
+| | 2,400 | 2,244 | 62 ms | 0 | 26% |
+| | 4,800 | 3,749 | 113 ms | 0 | 25% |
+
+The real machines then carried twice the usual load with no failure, though calls had become half as dear too. Two smaller changes went with it, and were not measured apart. A replica that is no owner now stands in only while most have time to spare.
+And queries yield to late sealing with 16 reads at once, where 4 allowed far fewer reads than the peak needs.
+
+The limit depends on seeing that the processor is full. Replicas that shared four cores of a larger, half idle machine still collapsed, since neither the host's idle time nor a quota showed it.
+
 ## Wrong guesses
 
 - **That a retrying client would show the fleet's goodput.** With 10,000 connections and retries at once, timely answers were 63% of the capacity in a surge, and 24% after a restart, though builds shared those cores.
@@ -72,7 +102,7 @@ Twice the median hedged 21 to 41% of calls on replicas with a quota, where every
 So the delay stretches until 2% are hedged, but at most tenfold: a stall of 30 ms is hedged however common it is. Such a fleet then hedges over 3%, and at 20 ms where it hedged at 2.
 
 At 30% of the capacity of the 8 replicas above, 3.3% of calls were hedged, against 20.8% in 0.6.0. But the median wait was 21 to 57 ms against 2 to 16. Ours were still using all their quota, so we do not know how much of that the hedges had bought.
-At 60% of the capacity, 5 to 11% were hedged.
+At 60% of the capacity, 5 to 11% were hedged. Those replicas saw all of the machine's cores. Started on one, five hedged 2.1% at 30% of their capacity, and 45 real machines 1.8 to 1.9%.
 
 A call that waited for the archive was hedged unless a later call on its link had been answered. On a year of history the archive got 1.5 to 1.7 times the reads that the queries needed. The replica now says that it waits.
 
@@ -82,4 +112,4 @@ The rule replaced the load shedder (twice), connection parking, the direct path'
 Parking was already newest first with a refusal after 1 s. Its gain on one core has not been measured again.
 
 `Workers`, `CostlyPace`, `ImportsFirst` and the budgets for large answers stay. They share out threads, garbage, the core and memory among calls that have been admitted.
-Among saturated gateways, windows tend to equal parts, so the busiest gateway's clients are refused most. A replica's requests for [fewer packets](gateway-overload.md) still read the host's idle time, and do not see a quota.
+Among saturated gateways, windows tend to equal parts, so the busiest gateway's clients are refused most.

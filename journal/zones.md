@@ -43,8 +43,37 @@ With the leader in that zone, the others did for 0.5 to 1.2%, and tip lag double
 A fixed limit on a proof's time would make every gateway unready at once in an overload or an election. So gateways and nodes count the round trips that stall, and only a zone that is four times worse than each other one stands aside.
 They count stalls and not their length, or a zone that had been silent would stay out long after its return.
 
-**This only partly works.** In one run the lossy gateway's share of requests fell from about a quarter to 9%. We guessed that it was flapping, and added hysteresis, but the next run left it 19%.
-The p99 was 104 ms in both, and the other gateways had no request over 100 ms. The likelier cause is that one watched poll at a time sees too few stalls to pass the limit. Counting every poll is the next thing to try.
+At first the lossy gateway kept 9 to 23% of the requests. We guessed that it was flapping, and added hysteresis, and then that it saw too few stalls. The cause was the load client, which never checked the health of
+a server that answered. With that mended, the gateway is out after 2 to 6 s, and once came back for 3 s. Those seconds still set the p99.
+
+Quicker detection would only shorten the harm, and do nothing for a loss of 1%. The wait itself is TCP's least retransmission timeout of 200 ms. Since 6.15, Linux lets a socket lower that (`TCP_RTO_MIN_US`),
+so every link but the relay's asks for 10 ms. The lossy zone then stays in service. Standing aside remains for older kernels.
+
+Each figure is one trial at 4,000 requests/s on four cores, with the leader in the lossy zone. They are p99s in ms.
+
+| | Calm | The first 10 s | The next 10 s |
+| --- | --- | --- | --- |
+| Before | 86 | 174 | 107 |
+| The client checks health each second | 40, 47 | 178, 159 | 97, 50 |
+| And a timeout of 10 ms | 56, 27 | 54, 46 | 91, 48 |
+| A dead zone, in three other trials | 196, 47, 31 | 130, 42, 21 | 59, 59, 29 |
+
+On real one-core machines with no loss, replicas then sent 0.3 to 0.8% of their packets again.
+
+## A zone's return
+
+The first second after the return had a p99 of 187 to 1,012 ms. Links reconnect at random within 1.4 s, and the returning gateway was ready with one of six, so that replica got a third of the fleet's load.
+It now waits for three quarters of its links. That is not the whole cause: the one trial since had 330 ms, beside a build. In that second the rig's four cores are nearly full, with handshakes, catching up and compiling.
+
+## What the rig adds
+
+A quota is not a slow core. A process that has used its 2 ms stands still for the rest of the period, whichever thread used them. A test program that woke every millisecond beside a spinning thread at nice 9 had a p99
+of 0.09 ms with a whole core, and 24 ms with a fifth of one. So this rig cannot show 25 ms in calm.
+
+Its worst calm seconds came every 32 blocks, when all replicas seal a segment at once and use their whole quota for 2 to 3 s. The optimising compiler also took a third of the quota for minutes.
+After a zone's loss its time rose from 80 to 740 ms a second, over nine replicas, since code that met a new branch was thrown away. With `PerMethodTrapLimit=0` it stayed under 330 in one run.
+
+The replicas used to see all of the machine's cores, and so had 32 query threads, and priorities that meant nothing. Each now starts on one core.
 
 ## Losing a zone
 
