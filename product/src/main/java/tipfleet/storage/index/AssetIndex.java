@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.storage.ethereum.AssetTransfer;
-import tipfleet.storage.ethereum.TransferRules;
 
 /** Under each address, the tokens that it has sent or received. A run keeps each at the first height where it has it. */
 public final class AssetIndex extends Index {
@@ -34,7 +33,7 @@ public final class AssetIndex extends Index {
     @Override
     public void extract(IndexPass block, EntrySink sink) {
         Set<Holding> seen = new HashSet<>();
-        block.onEvents((transaction, _) -> forEach(TransferRules.of(transaction), holding -> {
+        block.onTransfers(transfers -> forEach(transfers, holding -> {
             if (seen.add(holding)) {
                 sink.add(
                         holding.account().toBytes(),

@@ -32,8 +32,8 @@ public final class BlockEvents {
         LongStream.Builder all = LongStream.builder();
         IndexPass pass = new IndexPass(pace);
         Set<AssetIndex.Holding> held = new HashSet<>();
-        pass.onEvents((transaction, index) ->
-                AssetIndex.forEach(EventKeys.forEach(transaction, key -> all.add(start(key) | index)), held::add));
+        pass.onEventKey((key, index) -> all.add(start(key) | index));
+        pass.onTransfers(transfers -> AssetIndex.forEach(transfers, held::add));
         pass.run(file);
         holdings = new BlockHoldings(held);
         long[] sorted = all.build().sorted().toArray();

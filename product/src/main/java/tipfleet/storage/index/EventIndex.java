@@ -16,11 +16,11 @@ final class EventIndex extends Index {
     @Override
     public void extract(IndexPass block, EntrySink sink) {
         Map<Bytes, List<Integer>> filed = new LinkedHashMap<>();
-        block.onEvents((transaction, index) -> EventKeys.forEach(transaction, key -> {
+        block.onEventKey((key, index) -> {
             if (sink.wants(key.array())) {
                 filed.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(index);
             }
-        }));
+        });
         block.onEnd(() -> filed.forEach((key, indexes) -> {
             Bytes value =
                     Postings.encode(indexes.stream().mapToInt(Integer::intValue).toArray(), block.hasMembers());

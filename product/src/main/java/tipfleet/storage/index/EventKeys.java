@@ -1,7 +1,5 @@
 package tipfleet.storage.index;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -87,13 +85,7 @@ public final class EventKeys {
     }
 
     private static Bytes key(int kind, Address address, byte... more) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update((byte) kind);
-            digest.update(address.toBytes());
-            return Bytes.wrap(Arrays.copyOf(digest.digest(more), Address.BYTES));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
+        Hash digest = Hash.sha256(List.of(new byte[] {(byte) kind}, address.toBytes(), more));
+        return Bytes.wrap(Arrays.copyOf(digest.toBytes(), Address.BYTES));
     }
 }

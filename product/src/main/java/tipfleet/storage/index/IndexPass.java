@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.blockfile.KeyScanner;
+import tipfleet.storage.ethereum.AssetTransfer;
+import tipfleet.storage.ethereum.TransferRules;
 
 /** One pass over a block's file for any number of indexes. It reads only what they have asked for. One thread owns it. */
 public final class IndexPass {
@@ -28,7 +31,8 @@ public final class IndexPass {
     private final List<Keys> hashes = new ArrayList<>();
     private final List<Keys> parties = new ArrayList<>();
     private final List<KeyScanner.States> states = new ArrayList<>();
-    private final List<ObjIntConsumer<Transaction>> events = new ArrayList<>();
+    private final List<ObjIntConsumer<Bytes>> eventKeys = new ArrayList<>();
+    private final List<Consumer<List<AssetTransfer>>> transfers = new ArrayList<>();
     private final List<Runnable> ends = new ArrayList<>();
     private final Pace pace;
     private boolean hasMembers;
@@ -57,12 +61,14 @@ public final class IndexPass {
         states.add(visitor);
     }
 
-    /**
-     * Asks for each transaction that may have logs or transfers, with its index. Its {@code ethereum} member is left out if the block has
-     * none.
-     */
-    public void onEvents(ObjIntConsumer<Transaction> visitor) {
-        events.add(visitor);
+    /** Asks for each transaction's {@link EventKeys}, with its index. */
+    public void onEventKey(ObjIntConsumer<Bytes> visitor) {
+        eventKeys.add(visitor);
+    }
+
+    /** Asks for each transaction's transfers. */
+    public void onTransfers(Consumer<List<AssetTransfer>> visitor) {
+        transfers.add(visitor);
     }
 
     /** For those who have asked for events: whether the block that is being shown has an {@code ethereum} member. */
@@ -78,8 +84,8 @@ public final class IndexPass {
     /** Shows the file to those who have asked since the last pass. */
     public void run(BlockFile file) throws IOException {
         try {
-            if (!hashes.isEmpty() || !parties.isEmpty() || !events.isEmpty()) {
-                hasMembers = !events.isEmpty() && !new BlockMember(file.ethereum()).isAbsent();
+            if (!hashes.isEmpty() || !parties.isEmpty() || wantsEvents()) {
+                hasMembers = wantsEvents() && !new BlockMember(file.ethereum()).isAbsent();
                 scanner.scanTransactions(file, new Transactions());
             }
             for (KeyScanner.States visitor : states) {
@@ -90,12 +96,25 @@ public final class IndexPass {
             }
             ends.forEach(Runnable::run);
         } finally {
-            events.clear();
+            eventKeys.clear();
+            transfers.clear();
             ends.clear();
             hashes.clear();
             parties.clear();
             states.clear();
         }
+    }
+
+    private boolean wantsEvents() {
+        return !eventKeys.isEmpty() || !transfers.isEmpty();
+    }
+
+    /** Parses its logs once for all visitors. */
+    private void showEvents(Transaction transaction, int index) {
+        List<AssetTransfer> all = eventKeys.isEmpty()
+                ? TransferRules.of(transaction)
+                : EventKeys.forEach(transaction, key -> eventKeys.forEach(visitor -> visitor.accept(key, index)));
+        transfers.forEach(visitor -> visitor.accept(all));
     }
 
     private final class Transactions implements KeyScanner.Transactions {
@@ -110,10 +129,8 @@ public final class IndexPass {
             present.length = length;
             present.index = index;
             present.position = position;
-            if (hasMembers || (present.hasTransfers() && !events.isEmpty())) {
-                Transaction decoded =
-                        hasMembers ? present.decode() : present.decode().withoutEthereum();
-                events.forEach(visitor -> visitor.accept(decoded, index));
+            if (hasMembers || (present.hasTransfers() && wantsEvents())) {
+                showEvents(hasMembers ? present.decode() : present.decode().withoutEthereum(), index);
             }
             pace.step();
         }
