@@ -103,6 +103,8 @@ final class GatewayCommand implements Callable<Integer> {
     @Mixin
     PollsOnlyOption pollsOnly;
 
+    // It gives each client behind a proxy a fair share of its own. It is off because a client that reaches the port
+    // directly could name itself anew at will. Give it whenever a proxy is in front: see journal/explorer-indexes.md.
     @Option(
             names = "--trusted-proxy",
             paramLabel = "SUBNET",
