@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import java.util.stream.Stream;
 import tipfleet.lab.fleet.DelayProxy;
@@ -23,11 +24,13 @@ final class DepositLag {
     private static final long ONE_WAY_MILLIS = 10;
     private static final int START_BEHIND = 10;
     private static final int SECONDS = 60;
+    private static final Duration WARM_UP = Duration.ofSeconds(30);
 
     private DepositLag() {}
 
     public static void main(String[] args) throws Exception {
         URI gateway = RouteCosts.url(RouteCosts.node(Mappers.JSON.readTree(Path.of(args[0], "fleet.json")), "gateway"));
+        Thread.sleep(WARM_UP);
         String start = "/v1/blocks/" + (get(gateway, "/v1/tip").get("height").longValue() - START_BEHIND);
         Path books = Path.of(args[0], "books.json");
         Files.writeString(
