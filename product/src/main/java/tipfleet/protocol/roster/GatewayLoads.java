@@ -47,7 +47,9 @@ public final class GatewayLoads {
                         heard -> Zones.key(heard.zone()), TreeMap::new, Collectors.summarizingInt(Heard::stalls)));
         IntSummaryStatistics own = Objects.requireNonNull(zones.remove(zone));
         double stalls = own.getAverage() * (zone.equals(lossy) ? 2 : 1);
-        boolean isLossy = 2 * own.getCount() <= gateways.size()
+        // With one zone lost, the gateways of the last could not carry the load.
+        boolean isLossy = zones.size() > 1
+                && 2 * own.getCount() <= gateways.size()
                 && zones.values().stream().allMatch(other -> Stalls.areFarMore(stalls, other.getAverage()));
         if (isLossy || zone.equals(lossy)) {
             lossy = isLossy ? zone : null;

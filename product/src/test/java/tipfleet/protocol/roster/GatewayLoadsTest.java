@@ -44,6 +44,9 @@ class GatewayLoadsTest {
         assertThat(loads.report(lossy, 0).standAside()).isFalse();
 
         assertThat(loads.report(new GatewayLoad(2, 0, "b", 2), 0).standAside()).isFalse();
+        assertThat(loads.report(lossy, 0).standAside()).as("one of two zones").isFalse();
+
+        assertThat(loads.report(new GatewayLoad(3, 0, "c", 2), 0).standAside()).isFalse();
         assertThat(loads.report(new GatewayLoad(1, 0, "a", 6), 0).standAside()).isFalse();
         assertThat(loads.report(lossy, 0).standAside()).isTrue();
         assertThat(loads.report(new GatewayLoad(1, 0, "a", 6), 0).standAside()).isTrue();
