@@ -2,13 +2,17 @@ package tipfleet.runtime.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,6 +100,23 @@ class NetworkTest {
                 assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
             }
         }
+    }
+
+    @Test
+    void anUpgradedLinkRetransmitsSoonerThanTcpWould() throws Exception {
+        assumeThat(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"))
+                .as("a setting of Linux 6.15")
+                .exists();
+        var micros = new CompletableFuture<Integer>();
+        Channel listener =
+                Transport.bind(loops, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
+                    Network.loopback(plain).acceptUpgraded(channel, "any", _ -> {});
+                    micros.complete(channel.config().getOption(Transport.TCP_RTO_MIN_US));
+                });
+
+        open.add(SocketChannel.open(listener.localAddress()));
+
+        assertThat(micros.get(30, TimeUnit.SECONDS)).isLessThan(50_000);
     }
 
     @Test
