@@ -22,11 +22,11 @@ final class PacketRate {
 
     private static final Limits USUAL = new Limits(1500, 1, MAX_TICKS);
 
-    /** A full core makes calls queue for hundreds of milliseconds, so these pauses are the shorter wait. */
-    private static final Limits STARVED = new Limits(500, 3, 15);
+    /** Such a core is full during each import, which makes calls queue for hundreds of milliseconds. These pauses are the shorter wait. */
+    private static final Limits STARVED = new Limits(300, 3, 15);
 
-    private static final double STARVED_UNDER_IDLE = 0.1;
-    private static final double RECOVERED_OVER_IDLE = 0.3;
+    private static final double STARVED_UNDER_IDLE = 0.25;
+    private static final double RECOVERED_OVER_IDLE = 0.4;
     private static final double ROOMY_OVER_IDLE = 0.5;
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 

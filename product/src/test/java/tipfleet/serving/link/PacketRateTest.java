@@ -22,13 +22,13 @@ class PacketRateTest {
     @Test
     void replicaWithNoTimeToSpareAsksForLongPausesUntilItHasPlenty() {
         PacketRate rate = new PacketRate(1, () -> idleShare, nowNanos);
-        idleShare = 0.05;
-
-        assertThat(ticksAfter(rate, 4, 300)).isZero();
-        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(9);
         idleShare = 0.2;
-        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(9);
-        idleShare = 0.4;
+
+        assertThat(ticksAfter(rate, 4, 200)).isZero();
+        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(15);
+        idleShare = 0.35;
+        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(15);
+        idleShare = 0.45;
         assertThat(ticksAfter(rate, 4, 900)).isLessThanOrEqualTo(PacketRate.MAX_TICKS);
     }
 
@@ -38,7 +38,7 @@ class PacketRateTest {
 
         idleShare = 0.7;
         assertThat(ticksAfter(rate, 1, 10_000)).isZero();
-        idleShare = 0.2;
+        idleShare = 0.3;
         assertThat(ticksAfter(rate, 1, 10_000)).isEqualTo(1);
     }
 
