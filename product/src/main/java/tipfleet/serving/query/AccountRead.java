@@ -5,7 +5,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.store.Snapshot;
 
-/** One account's balance and nonce. It has no key, since a replica has all present balances while it has room, and otherwise asks an owner. */
+/** One account's balance and nonce. */
 public record AccountRead(Address address, BlockId asOf) implements Read<StateAsOf<Account>> {
     @Override
     public Lookup<StateAsOf<Account>> run(ChainView chain) {
@@ -15,6 +15,12 @@ public record AccountRead(Address address, BlockId asOf) implements Read<StateAs
     @Override
     public String label() {
         return "balance";
+    }
+
+    /** A replica with a full disk keeps only its own shards' balances, and those are more often in memory too. */
+    @Override
+    public ReadKey key() {
+        return new ReadKey.OfAccount(address);
     }
 
     @Override

@@ -188,6 +188,20 @@ class RoutingTest {
                         .replace('\'', '"')));
     }
 
+    @Test
+    void aBalanceIsAskedOfItsAccountsOwner() {
+        routeByKey();
+
+        eventually().untilAsserted(() -> {
+            for (int i = 0; i < 8; i++) {
+                Address account = new Address(ThreadLocalRandom.current().nextLong(), 0, 0);
+                assertThat(front.send(Wire.request("GET", "/v1/accounts/" + account))
+                                .body())
+                        .startsWith(owners.of(SHARDS.of(account)).getFirst() + " ");
+            }
+        });
+    }
+
     /** Waits until a run of fresh hashes are all answered by their first owners. */
     private void routeByKey() {
         front.gateway.setRoster(
