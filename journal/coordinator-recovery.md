@@ -113,10 +113,33 @@ whole file anew. That needs more room than an append, so a nearly full disk does
   12,000 runs in four trials, two of them 0.4.0's rollback workloads on default settings, broke no promise. Eight bugs planted in the
   recovery code are caught.
 - **The log alone.** `RandomFaultsTest` lost nothing that was owed in 300 seeds at each of its eight settings.
-- **Real processes.** [The coordinator's page](../docs/coordinator.md#what-recovery-costs) has the costs. Of a restart's 3.4 s, two are the
+- **Real processes.** [The coordinator's page](#what-recovery-costs) has the costs. Of a restart's 3.4 s, two are the
   wait for replicas, and most of the rest is links being made and the first election.
 - **Wrong guess:** that an upgraded fleet could be restored from the archive as soon as its blocks were there. 0.4.0's log keeps only the
   last 64 settled entries, so the order of older blocks is on the replicas' disks alone until their first segment is sealed.
 - **A lesson from the planted bugs.** Two of them, a seeded or rejoined node that answers polls too soon, passed 100 seeds at first. The
   wrong answer lasts milliseconds, when replicas are refusing anyway. So the simulator now checks the rule underneath, after every
   task of every node: it never names a tip older than a served one that it named before. That catches them in 4 and 38 seeds of 100.
+
+## What recovery costs
+
+| Measure | Result |
+| --- | --- |
+| From a post to its first answer, with no time spent importing | 10.5 to 11.9 ms with records in a folder on the same disk; 7.2 to 8.9 ms without |
+| All three nodes restart: from when they listen until reads resume | 3.4 s (3.3-3.8) |
+| One is dead and another restarts: the same | 3.5 s (3.3-3.7) |
+
+So a record adds about 3 ms to each tip. On a bucket it adds a read, a write and two listings, in three round trips, and never more than 250 ms while every node is up. A request that takes twice as long as usual is sent once more. While the ledger is quiet, the leader makes a listing and two reads every second.
+
+These figures and those below are as of `dbc1841`. They are from three real coordinator processes on loopback, with replicas that store nothing, on a 32-core host
+that was busy with other work. `FailoverBenchmark` ran 8 trials of each signal and 3 of the cut. `RecoveryBenchmark` ran three
+alternating pairs of 300 tips, whose medians are given, and 5 trials of each restart. The simulated rows are from `FailoverTest`.
+
+| The leader | How it is noticed | Until another leads: median (range) |
+| --- | --- | --- |
+| gets SIGTERM | It hands over before it exits | 63 ms (46-106) |
+| is killed | Its sockets close | 152 ms (109-249) |
+| is paused or cut off | 250 ms of silence | 274 ms (241-424) |
+| loses most replicas | Another node reaches twice as many | 798 ms (698-942) |
+| cannot hear its peers | It steps down, and then falls silent | 0.5 s, simulated |
+| is stuck on its disk | Its heartbeats stop after 400 ms in the disk | 0.66 s, simulated |

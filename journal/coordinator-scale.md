@@ -4,7 +4,7 @@
 
 The targets: a leader under a quarter of a core at 400 to 1,000 replicas, and past 5,000 on two cores, through a mass join, an
 election and the loss of a third. `ScaleBenchmark` drives real coordinator processes with real replica sessions over sockets.
-[The figures of 0.4.0](figures-of-0.4.0.md#the-coordinator-alone) have the result, and [docs/protocol.md](../docs/protocol.md#figures) has today's.
+[The figures of 0.4.0](figures-of-0.4.0.md#the-coordinator-alone) have the result, and [docs/protocol.md](../docs/protocol.md#checking-and-measuring) has today's commands. At `5b9b689`, the leader of 400 replicas took 0.22 of a core with a block every 2 s.
 
 Everything here is from single runs on a 32-core host at a load average of 17 to 60. A difference of a tenth is noise.
 

@@ -120,3 +120,13 @@ Never pacing is a real trade: 0.1 s less lag, and about 0.8 s less after a fork,
 still misses the 1.5 s for lag, and its whole-run p99 of 5.5 to 6.0 ms misses the 5 ms that pacing meets (4.3 to 4.5). The wait comes first, so pacing stays.
 
 The same runs are the cleanest measure of the gateway, since both clients meet the same stalls: it cut the wait by 2.8 to 5.2 times in all nine.
+
+## Fewer packets, and a lag of 0.7 s
+
+On one-core machines with packets of 60,000 bytes, blocks take about 860 of a busy replica's 4,400 packets a second. That is five for each chunk: three of data, and two acknowledgements. These were calculated, and not built.
+
+| Option | Gain | Cost |
+| --- | --- | --- |
+| Send a stripe's chunks in pairs | 170 packets a second | Each hop holds a chunk back, and the bursts double |
+| Delay the acknowledgement of a chunk's last packet | 85 | A system call for each chunk |
+| A pace of 25 MB/s in place of 22 | 0.1 s of tip lag | More stalls, and the wait ranks first. `--spread-rate` makes that trade |

@@ -109,3 +109,27 @@ at 1.9 and 2.02 s in two runs, and missed on small ones.** A branch that is stag
 | Pushing the transactions while the indexes are encoded | 90 ms on a fast machine: 65 of indexes, 17 of digests, 8 of writing | Chunks would travel before their digests exist, under a second kind of name. |
 | A cheaper digest than SHA-256 | 12 to 18 ms a block, which is under 1% of a core | It is the block file's identity in the archive. |
 | Frames that fill whole packets | A quarter of the packets, by calculation | A chunk would wait for the next one at each hop, 12 ms each. |
+
+## On one machine
+
+These are from a shared 32-core AMD EPYC host that had other work on it. [Performance](../docs/performance.md) has those from
+separate machines.
+
+Nine relays in one process, over loopback, with files of 19.65 MB. Each figure is the median of 15 blocks.
+
+| | Until the last replica has synced | CPU a replica | Feed's copies |
+| --- | --- | --- | --- |
+| Full speed | 75 ms | 64 ms | 1.0 |
+| Paced | 854 ms | 114 ms | 1.0 |
+| Paced, with one root paused in mid-block | 1,013 ms | 129 ms | 1.7 |
+| The mesh alone, at full speed | 116 ms | 68 ms | 1.5 |
+
+A fleet of four idle replicas, with full-size blocks in the binary form, in three runs at loads of 10 to 25. At loads of 70 to 100, one block's lag was about 0.1 s, and in one run 1.1 s.
+
+| | The post | From its 202 to the first answer |
+| --- | --- | --- |
+| One block, median of 11 | 343 to 403 ms | 35 to 37 ms |
+| A branch of seven, posted at once | 1.9 to 2.6 s | 32 to 51 ms |
+| The last of seven that were staged beforehand, posted again as the head | 272 to 311 ms | 18 to 25 ms |
+
+They are from `RelayBenchmark` and `TipLagBenchmark`, which `bench/class` runs.
