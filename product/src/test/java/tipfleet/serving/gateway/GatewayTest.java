@@ -498,6 +498,7 @@ class GatewayTest {
         onlyFirst();
         first.mood = Mood.WORKING;
         // The two are never ready together, so that a hiccup of this machine cannot add a hedge to the count.
+        eventually().until(() -> second.links() == 0);
         second.mood = Mood.UNREADY;
         front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
         eventually().until(() -> second.links() == THREADS);
