@@ -19,7 +19,7 @@ public final class Headroom {
     /** A small core moves 150 to 250 MB a second, so a transfer at this rate leaves about half of what was idle. */
     private static final long BYTES_PER_IDLE_CORE_SECOND = 150_000_000;
 
-    private static final double FULL_UNDER_IDLE = 0.15;
+    private static final double FULL_UNDER_IDLE = 0.07;
 
     /** On a small virtual machine, a process's packets and reads can cost several times as much as its own threads. */
     private static final double LEAST_OWN_SHARE = 0.125;

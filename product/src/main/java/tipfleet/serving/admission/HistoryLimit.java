@@ -13,9 +13,11 @@ import java.util.function.BooleanSupplier;
  */
 public final class HistoryLimit {
     /** A client asks a second time after 250 ms. If admitted calls took that long, each would be worked on twice. */
-    static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+    static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
 
-    static final int LEAST = 8;
+    /** Every hand-over between threads is slow on a full machine, however few calls it has. A lower limit would only lose answers. */
+    static final int LEAST = 32;
+
     static final int MOST = 1000;
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

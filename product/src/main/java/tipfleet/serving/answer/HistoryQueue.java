@@ -20,8 +20,8 @@ import tipfleet.serving.query.CostClass;
 final class HistoryQueue {
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A refusal costs the same whenever it is made, and an early one leaves time to ask another replica. */
-    private static final int EARLY_REFUSALS = 16;
+    /** A refused call has been tried once, and its client comes back. More than one for each answer would leave no time for answers. */
+    private static final int EARLY_REFUSALS = 1;
 
     /** A call that has less time left is not begun. */
     private static final long NEEDED_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
@@ -51,7 +51,10 @@ final class HistoryQueue {
 
     /** Starts the call in its turn, or refuses it. It takes over a pin, and keeps that until {@code start} has returned. */
     void add(Call call, Admitted pin, Recipient recipient, long deadlineNanos, Consumer<Recipient> start) {
-        recipient.waitsElsewhere();
+        // Any more stay in their link's window, so that the gateway holds back, and refuses at no cost to this machine.
+        if (queue.size() < limit.calls()) {
+            recipient.waitsElsewhere();
+        }
         queue.add(new Queued(call, pin, recipient, deadlineNanos - NEEDED_NANOS, start), System.nanoTime());
         scheduleExpiry();
     }
@@ -68,7 +71,7 @@ final class HistoryQueue {
             try (Admitted _ = next.pin()) {
                 if (next.recipient().isWaiting()) {
                     Counted counted = new Counted(next.recipient());
-                    counted.enter();
+                    counted.waitsElsewhere();
                     next.start().accept(counted);
                 }
             }
@@ -127,7 +130,9 @@ final class HistoryQueue {
         @Override
         public void waitsElsewhere() {
             if (!entered && !left) {
-                enter();
+                entered = true;
+                sinceNanos = System.nanoTime();
+                running++;
                 recipient.waitsElsewhere();
             }
         }
@@ -149,12 +154,6 @@ final class HistoryQueue {
         public void refused(Refused refused) {
             leave();
             recipient.refused(refused);
-        }
-
-        void enter() {
-            entered = true;
-            sinceNanos = System.nanoTime();
-            running++;
         }
 
         private void leave() {

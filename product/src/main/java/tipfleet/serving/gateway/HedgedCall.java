@@ -479,7 +479,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
                 return;
             }
             long nowNanos = forwarder.nowNanos();
-            link.rest(cost(), nowNanos - sentNanos, nowNanos);
+            // A full replica still answers most calls. A long rest would put them all on the next owner.
+            link.rest(cost(), refused.code().equals(Refusals.OVERLOADED.code()) ? 0 : nowNanos - sentNanos, nowNanos);
             boolean lacksHistory = refused.code().equals(Refusals.NO_HISTORY.code());
             if (costly) {
                 patientSinceNanos = causeIsFleetWide() && !lacksHistory ? arrivedNanos : nowNanos;

@@ -48,12 +48,6 @@ final class GatewayLink extends LinkFrames.Reader {
     /** A gateway pings every second. */
     private static final long SILENCE_SECONDS = 10;
 
-    /**
-     * Answers from other threads come one by one. While packets are scarce they gather for up to this long, or else a replica
-     * that reads from disk would send a packet for each. Those that the gateway knows to be slow wait for its next packet, and share the reply.
-     */
-    private static final int GATHERING_TICKS = 2;
-
     private static final int USUAL_ANSWER_BYTES = 4096;
 
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
@@ -269,16 +263,13 @@ final class GatewayLink extends LinkFrames.Reader {
         return batch;
     }
 
+    /** Answers from other threads come one by one. While packets are scarce, they wait for the gateway's next, and share its reply. */
     private void endFrame(int start) {
-        endFrame(start, GATHERING_TICKS);
-    }
-
-    private void endFrame(int start, int mostTicks) {
         LinkFrames.end(out(), start);
         if (out().readableBytes() >= Recipient.PIECE_BYTES) {
             write();
         } else if (!flushDue) {
-            flushWithin(Math.min(ticks, mostTicks) * LinkPacer.TICK_NANOS);
+            flushWithin(ticks * LinkPacer.TICK_NANOS);
         }
     }
 
@@ -368,7 +359,7 @@ final class GatewayLink extends LinkFrames.Reader {
         @Override
         public void waitsElsewhere() {
             settle();
-            if (takesWindows) {
+            if (takesWindows && !knownToWait) {
                 knownToWait = true;
                 tell(LinkFrames.WAITING);
             }
@@ -410,7 +401,7 @@ final class GatewayLink extends LinkFrames.Reader {
                 calls.remove(id);
                 out().writeBytes(body);
             }
-            endFrame(start, knownToWait ? ticks : GATHERING_TICKS);
+            endFrame(start);
         }
 
         @Override

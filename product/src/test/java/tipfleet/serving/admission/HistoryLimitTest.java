@@ -16,7 +16,7 @@ class HistoryLimitTest {
     private final HistoryLimit limit = new HistoryLimit(() -> full, now);
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 300, 2000})
+    @ValueSource(ints = {150, 500, 2000})
     void fullMachineKeepsItsRateAndEndsCallsBeforeClientsAskAgain(int capacity) {
         run(2, capacity, 60 * MILLISECOND);
 
@@ -29,7 +29,7 @@ class HistoryLimitTest {
     @Test
     void slowArchiveLimitsNothingOnceTheMachineHasTimeToSpare() {
         run(5, 100, 60 * MILLISECOND);
-        assertThat(limit.calls()).isLessThan(25);
+        assertThat(limit.calls()).isEqualTo(HistoryLimit.LEAST);
 
         full = false;
         run(10, 100_000, 500 * MILLISECOND);

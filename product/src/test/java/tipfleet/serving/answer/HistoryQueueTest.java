@@ -98,6 +98,16 @@ class HistoryQueueTest {
         assertThat(searches).hasValue(limit.calls());
     }
 
+    @Test
+    void callsAtTheEndOfALongQueueStayInTheirLinksWindow() {
+        List<Caller> queued = Stream.generate(() -> ask(OLD, farOffNanos))
+                .limit(limit.calls())
+                .toList();
+
+        assertThat(queued).allMatch(caller -> caller.waits);
+        assertThat(ask(OLD, farOffNanos).waits).isFalse();
+    }
+
     private Caller ask(String target, long arrivedNanos) {
         var route = (Route.Gated) Router.route(HttpMethod.GET, target);
         var call = new Call(
