@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
@@ -22,8 +21,6 @@ import tipfleet.storage.run.PartReader;
 public final class LocalPart {
     /** A look-up reads one block of the filter, and a few neighbouring entries of the directory. */
     private static final int LOOK_UP_CHUNK_BYTES = 512;
-    /** An event loop may be the one that copies it. */
-    private static final int LARGEST_RESIDENT_BYTES = 4 << 20;
 
     /** Something to do with the part's reader. */
     @FunctionalInterface
@@ -37,8 +34,8 @@ public final class LocalPart {
     private final Path path;
     private final long fileBytes;
     private volatile @Nullable Header header;
-    /** A reader with the part's index in memory. Only this object's lock changes it. */
-    private volatile @Nullable PartReader resident;
+    /** Only this object's lock changes it. */
+    private volatile @Nullable ResidentIndex resident;
 
     private volatile boolean deleted;
 
@@ -67,11 +64,10 @@ public final class LocalPart {
      */
     boolean read(OpenFiles<LocalPart> descriptors, Semaphore memory, Shards shards, Use use) throws IOException {
         try {
-            PartReader reader = resident;
-            use.with(
-                    reader != null
-                            ? reader
-                            : open((position, into) -> descriptors.read(this, position, into), memory, shards));
+            ResidentIndex held = resident;
+            if (held == null || !held.read(use)) {
+                use.with(open((position, into) -> descriptors.read(this, position, into), memory, shards));
+            }
             return true;
         } catch (NoSuchFileException | IndexOutOfBoundsException e) {
             if (deleted) {
@@ -103,14 +99,19 @@ public final class LocalPart {
         }
     }
 
-    synchronized void markDeleted(Semaphore memory) {
+    void markDeleted() {
         deleted = true;
+        dropIndex();
+    }
+
+    synchronized void dropIndex() {
         if (resident != null) {
+            resident.close();
             resident = null;
-            memory.release(Objects.requireNonNull(header).index().sizeBytes());
         }
     }
 
+    /** A reader that needs no index in memory. It loads one for later searches, if there is room. */
     private PartReader open(ByteSource file, Semaphore memory, Shards shards) throws IOException {
         PartBytes chunks = new ChunkedBytes(LOOK_UP_CHUNK_BYTES, (position, length) -> {
             byte[] read = new byte[Math.clamp(fileBytes - position, 0, length)];
@@ -122,16 +123,18 @@ public final class LocalPart {
             known = new Header(PartReader.open(part, shards, chunks), PartIndex.of(part, shards, chunks));
             header = known;
         }
-        int indexBytes = known.index().sizeBytes();
-        if (indexBytes > Math.min(LARGEST_RESIDENT_BYTES, memory.availablePermits())) {
-            return known.reader().through(chunks);
+        ResidentIndex loaded = ResidentIndex.load(known.reader(), known.index(), file, memory);
+        if (loaded != null) {
+            keep(loaded);
         }
-        PartReader loaded = known.reader().through(known.index().load(file));
-        synchronized (this) {
-            if (resident == null && !deleted && memory.tryAcquire(indexBytes)) {
-                resident = loaded;
-            }
+        return known.reader().through(chunks);
+    }
+
+    private synchronized void keep(ResidentIndex loaded) {
+        if (deleted || resident != null) {
+            loaded.close();
+        } else {
+            resident = loaded;
         }
-        return loaded;
     }
 }

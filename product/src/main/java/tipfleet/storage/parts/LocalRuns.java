@@ -62,7 +62,7 @@ public final class LocalRuns implements AutoCloseable {
 
     private final Path folder;
     private final OpenFiles<LocalPart> descriptors;
-    /** The bytes that are left for parts' filters and directories, which are 1 to 4% of their files. A small machine gives 200 MiB. */
+    /** The bytes off the heap that are left for parts' filters and directories, which are 1 to 4% of their files. A small machine gives 200 MiB. */
     private final Semaphore indexMemory =
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 5, 0, Integer.MAX_VALUE));
 
@@ -209,7 +209,7 @@ public final class LocalRuns implements AutoCloseable {
                             .filter(other -> !other.run().equals(held.run()))
                             .toArray(Held[]::new));
         }
-        part.markDeleted(indexMemory);
+        part.markDeleted();
         try {
             Files.deleteIfExists(part.path());
             descriptors.forget(part);
@@ -278,6 +278,7 @@ public final class LocalRuns implements AutoCloseable {
     @Override
     public void close() throws IOException {
         descriptors.close();
+        all.values().forEach(LocalPart::dropIndex);
     }
 
     private boolean find(LocalPart part, Search search, long next, Shards shards, List<RunEntry> found) {

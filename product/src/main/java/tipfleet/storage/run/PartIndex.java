@@ -1,8 +1,8 @@
 package tipfleet.storage.run;
 
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.ByteSource;
@@ -12,7 +12,7 @@ import tipfleet.storage.blockfile.ByteSource;
  * lacks costs no read, and one that it has costs one.
  */
 public record PartIndex(int frontBytes, long backAt, int backBytes) {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     /** Reads only the header. */
     public static PartIndex of(Part part, Shards shards, PartBytes file) throws IOException {
@@ -29,18 +29,17 @@ public record PartIndex(int frontBytes, long backAt, int backBytes) {
         return frontBytes + backBytes;
     }
 
-    /** The file's bytes, with its index copied to the heap. Any thread may use them, and the reader checks them as it does the file's. */
-    public PartBytes load(ByteSource file) throws IOException {
+    /** The file's bytes, with its index copied to memory of {@link #sizeBytes}. Any thread may use them, and the reader checks them as it does the file's. */
+    public PartBytes load(ByteSource file, MemorySegment memory) throws IOException {
         byte[] front = new byte[frontBytes];
         byte[] back = new byte[backBytes];
         file.read(0, front);
         file.read(backAt, back);
+        memory.copyFrom(MemorySegment.ofArray(front)).asSlice(frontBytes).copyFrom(MemorySegment.ofArray(back));
         return new PartBytes() {
             @Override
             public long word(long position) {
-                return position < frontBytes
-                        ? (long) WORDS.get(front, (int) position)
-                        : (long) WORDS.get(back, (int) (position - backAt));
+                return memory.get(WORD, position < frontBytes ? position : frontBytes + position - backAt);
             }
 
             @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -122,7 +123,8 @@ class PartFormatTest {
     void withItsIndexInMemoryAPartIsReadOnlyForKeysThatItHas() throws IOException {
         byte[] file = write(RunPolicy.DEFAULT);
         List<Integer> reads = new ArrayList<>();
-        PartBytes resident = PartIndex.of(PART, SHARDS, bytes(file)).load(bytes(file, reads::add));
+        PartIndex index = PartIndex.of(PART, SHARDS, bytes(file));
+        PartBytes resident = index.load(bytes(file, reads::add), MemorySegment.ofArray(new byte[index.sizeBytes()]));
         PartReader reader = PartReader.open(PART, SHARDS, resident);
 
         for (int account = 0; account < 2 * ACCOUNTS; account++) {
