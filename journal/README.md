@@ -84,6 +84,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [A request on one core](a-request-on-one-core.md) | Prefetching a batch's look-ups took a quarter off them. The kernel is half of a direct request, and huge answers still delay small ones. |
 | [A request beside nginx](beside-nginx.md) | Our own read, parser and write, and another collector, took a fifth to a third off a gateway's cost. The kernel alone nearly fills the target. |
 | [Cold reads](cold-reads.md) | The loop reads only the page cache, and hands over the one query that would wait. |
+| [The cost of old history](cost-of-old-history.md) | Filters in memory and a signer of our own took a tenth to a third off a call. Training must run what production runs. |
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
 | [Starting on one core](starting-on-one-core.md) | A replica warmed up on a built-in ledger while it caught up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
