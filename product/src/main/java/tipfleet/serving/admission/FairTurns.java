@@ -83,12 +83,14 @@ public final class FairTurns {
     }
 
     private @Nullable InetAddress nextInTurn() {
-        return total == mostAtOnce()
-                ? null
-                : waiting.keySet().stream()
-                        .filter(this::hasPlaceFor)
-                        .findFirst()
-                        .orElse(null);
+        if (total < mostAtOnce()) {
+            for (InetAddress client : waiting.keySet()) {
+                if (hasPlaceFor(client)) {
+                    return client;
+                }
+            }
+        }
+        return null;
     }
 
     private boolean hasPlaceFor(InetAddress client) {

@@ -1,7 +1,9 @@
 package tipfleet.serving.api;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 
@@ -33,8 +35,9 @@ record RestTarget(String segment, String query) {
 
     /** Those of a list that spans heights. */
     Parameters listParameters(String... own) {
-        return parameters(Stream.concat(Stream.of(own), Stream.of("limit", "cursor", "order", "before", "after"))
-                .toArray(String[]::new));
+        List<String> known = new ArrayList<>(List.of(own));
+        Collections.addAll(known, "limit", "cursor", "order", "before", "after");
+        return parameters(known.toArray(String[]::new));
     }
 
     void requireNoParameters() {

@@ -1,7 +1,7 @@
 package tipfleet.storage.search;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.Search;
 
@@ -31,7 +31,8 @@ public record Findings(List<RunEntry> entries, long nextHeight) {
     }
 
     public Findings followedBy(Findings more) {
-        return new Findings(
-                Stream.concat(entries.stream(), more.entries.stream()).toList(), more.nextHeight);
+        List<RunEntry> all = new ArrayList<>(entries);
+        all.addAll(more.entries);
+        return new Findings(List.copyOf(all), more.nextHeight);
     }
 }
