@@ -34,6 +34,13 @@ We had expected more from sharing searches. It helps mainly while caches are col
 They were first kept on the heap. With the three other caches that could have filled five sixths of it, so they moved off it. A shared arena would have been safer than `malloc`, but closing one
 waits for every runnable thread, and an eviction deletes hundreds of parts.
 
+## Fewer bytes from the disk
+
+A full replica still read its disk 500 times a second, and 9 MB. The kernel takes a miss beside a cached page for a scan, and reads ahead. A look-up that may wait now first names its exact range.
+Three rounds of 1,000 random reads of 3,600 bytes, in a cold file of 40 MB, fetched 8.1, 10.1 and 12.7 KB each before, and 7.1, 5.9 and 4.7 after.
+
+Not measured alone: a key's pages in a run are read together, up to 16 KiB, where a second page took a second read. And a page of history no longer opens a block's file for each of its items, which was 0.8% of Java's time.
+
 ## Training
 
 `tipfleet train` ran only direct queries of recent blocks, so the JVM had no profile of links, peers, S3 or sealing. We recorded a cache on the fleet above, and restarted all eight replicas under load.

@@ -50,9 +50,7 @@ public final class CachedPages implements AutoCloseable {
     /** Asks the kernel to fetch a range, and does not wait for it. It is advice: a refusal is ignored. */
     public static void readAhead(Path file, long position, long length) {
         try (CachedPages pages = new CachedPages(file)) {
-            for (long done = 0; done < length; done += REQUEST_BYTES) {
-                pages.advise(position + done, Math.min(REQUEST_BYTES, length - done), POSIX_FADV_WILLNEED);
-            }
+            pages.readAhead(position, length);
         }
     }
 
@@ -65,21 +63,39 @@ public final class CachedPages implements AutoCloseable {
 
     /** Fills the array, or throws {@link ColdReadException}. Call it within {@link PageCache#only}. */
     public void read(long position, byte[] into) {
-        if (readers.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+        if (!enter()) {
             throw new ColdReadException();
         }
         try {
             PageCache.read(descriptor, position, into);
         } finally {
-            if (readers.decrementAndGet() == CLOSED) {
-                closeDescriptor();
+            leave();
+        }
+    }
+
+    /** Asks the kernel to fetch just that range, and does not wait for it. */
+    public void readAhead(long position, long length) {
+        if (enter()) {
+            for (long done = 0; done < length; done += REQUEST_BYTES) {
+                advise(position + done, Math.min(REQUEST_BYTES, length - done), POSIX_FADV_WILLNEED);
             }
+            leave();
         }
     }
 
     @Override
     public void close() {
         if (readers.getAndUpdate(count -> count | CLOSED) == 0) {
+            closeDescriptor();
+        }
+    }
+
+    private boolean enter() {
+        return readers.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
+    }
+
+    private void leave() {
+        if (readers.decrementAndGet() == CLOSED) {
             closeDescriptor();
         }
     }

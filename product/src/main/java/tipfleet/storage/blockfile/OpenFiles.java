@@ -24,6 +24,9 @@ import tipfleet.runtime.os.PageCache;
  * garbage collection waits for a thread that is in a page fault, so a hung disk would stop the whole process.
  */
 public final class OpenFiles<K> implements AutoCloseable {
+    /** Scans read more at a time, and gain from the kernel's read-ahead. */
+    private static final int LONGEST_LOOK_UP_BYTES = 48 << 10;
+
     /** Each takes two descriptors. */
     private record OpenFile(FileChannel channel, CachedPages pages) {
         void close() throws IOException {
@@ -59,6 +62,10 @@ public final class OpenFiles<K> implements AutoCloseable {
         }
         while (true) {
             OpenFile file = get(key);
+            if (into.length <= LONGEST_LOOK_UP_BYTES) {
+                // Left alone, the kernel takes a miss beside a cached page for a scan, and fetches many more.
+                file.pages().readAhead(position, into.length);
+            }
             try {
                 ByteSource.of(file.channel()).read(position, into);
                 return;
@@ -69,6 +76,16 @@ public final class OpenFiles<K> implements AutoCloseable {
             } catch (IOException e) {
                 throw DamagedFileException.classify(e);
             }
+        }
+    }
+
+    /** Has the disk begin to fetch a range. It is advice, and never fails. */
+    public void readAhead(K key, long position, long length) {
+        OpenFile file = files.get(key);
+        if (file != null) {
+            file.pages().readAhead(position, length);
+        } else {
+            CachedPages.readAhead(paths.apply(key), position, length);
         }
     }
 

@@ -71,13 +71,14 @@ final class ListPartReader implements PartReader {
         return new Head(newest, HeightBitmap.EMPTY);
     }
 
-    /** A cursor before a point's entries from that height down. Old parts are mostly in the archive, so it reads their pages together. */
+    /** A cursor before a point's entries from that height down. Each read may be a trip to the disk or the archive, so it reads their pages together. */
     private RunCursor cursorAt(long point, long height) throws IOException {
         int page = pageBefore(point, height);
-        if (part.run().format().isFiltered() || layout.pageCount() == 0) {
+        if (layout.pageCount() == 0) {
             return TruncatedCursor.of(part.run(), new Cursor(page, point, 0));
         }
-        Cursor cursor = new Cursor(page, point, LONGEST_FIRST_READ_BYTES);
+        Cursor cursor = new Cursor(
+                page, point, part.run().format().isFiltered() ? Cursor.FOLLOWING_READ_BYTES : LONGEST_FIRST_READ_BYTES);
         cursor.readLimit = endOf(point);
         return TruncatedCursor.of(part.run(), cursor);
     }

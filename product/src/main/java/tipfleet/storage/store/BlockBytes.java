@@ -36,6 +36,10 @@ final class BlockBytes implements AutoCloseable {
                 (newestHeight.get() - height < recentHeights ? recent : old).read(hash, position, into);
     }
 
+    void readAhead(Hash block, long position, long length) {
+        recent.readAhead(block, position, length);
+    }
+
     /** Call it after replacing or deleting the block's file. */
     void forget(Hash block) throws IOException {
         recent.forget(block);

@@ -18,7 +18,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.CachedPages;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.PageCache;
 import tipfleet.storage.blockfile.BlockFile;
@@ -162,7 +161,7 @@ final class BlockFiles implements AutoCloseable {
 
     void readAhead(BlockInfo block, long position, long length) {
         if (!PageCache.isOnlySource()) {
-            CachedPages.readAhead(folder.block(block.hash()), position, length);
+            open.readAhead(block.hash(), position, length);
         }
     }
 
