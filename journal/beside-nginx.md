@@ -67,6 +67,41 @@ the median at 10,000 requests/s went from 16-21 times nginx's to 8, in the two o
 A cache fits one collector, so a gateway on one core has its own. With more cores it keeps ZGC, whose threads then take nothing from requests. In turns of 4 s the two
 collectors had the same p99. The replica's compiler keeps its low priority, since a replica behind a full gateway has half of its core free.
 
+## A second look at each miss
+
+These profiles are of `94223e04`, on four cores of a busy machine, with 38 to 56 full-size blocks standing still. Variants ran side by side on one core.
+
+**A request's cost** was 1.85 N at the gateway and 0.87 at the replica.
+
+| A full gateway | % | The replica behind it | % |
+| --- | --- | --- | --- |
+| Sending responses, in the kernel | 38 | Reading files | 31 |
+| Receiving requests, and epoll | 10 | The window's filters, and prefetching | 15 |
+| Polls and the link's packets | 15 | The link | 14 |
+| Parsing and routing | 4 | Routing | 5 |
+| The cache | 5 | Rendering | 4 |
+| The rest, with no part over 3 | 28 | The rest | 31 |
+
+So the kernel's sockets and files alone take 1.3 N of the 1.7. **The rate over a proxy's** would need a gateway of 0.7 N, which is less than its sockets take. Neither target can be met by
+tuning our code. io_uring gained 0.17 N at most in the prototype, and containers often forbid it, so it would be a second transport. Mapped files would gain 0.25 N, and [lose prompt refusals](cold-reads.md#options).
+
+| Tried on a full gateway, and not kept | Cost, over the default's |
+| --- | --- |
+| The JVM's own inlining | 1.02 |
+| Its own limits on traps | 0.97 and 1.05 |
+| Both | 0.92. The first fault would throw the hot code away |
+| Netty with `Unsafe` | 0.96 |
+| Its pooled allocator, no checks of access, and IPv4 | 1.00 |
+| A young generation of 2 MB, to fit the processor's cache | 1.28 |
+| One standing timer in place of a timeout for each sleep | 1.04 and 1.11; but 0.88 to 1.03 at 3,600 requests/s |
+
+**The median wait** is made of wake-ups. In a test between two cores, a send that wakes a sleeping one cost the sender 11 µs, and the reply came after 40. A sleep cost 10 to 15 µs, and 6 more with a timer
+of 1 ms. nginx needs one wake-up. We need three in a row, and a request may wait for the poll before its own, so four times nginx is about the floor. At 3,600 requests/s a request cost the gateway 115 µs, of which polls were half and
+sleeps a fifth. With 80 links it cost the same. Polls [now go to a bare majority](merged-polls.md). Spinning would save a wake-up, but we did not try it, since small machines need that time for their network.
+
+**The p99** must be near 1 ms, so every stall of over 1 ms counts, and together they may take 1% of the time. At 10,000 requests/s the young collections took 2 to 3 ms, in each of the two processes. The compilers kept the
+loops waiting for up to 4 ms, which is one tick of this kernel, for 0.8% of the time, a minute after the start. Imports did so for 0.1%. We tried no cure.
+
 ## Other ways to ask
 
 | Gateway and replica together, in N | REST | JSON-RPC | Ratio; the target is 1.3 |
