@@ -31,7 +31,7 @@ The first five were measured together, and not alone. Eight replicas shared two 
 We had expected more from sharing searches. It helps mainly while caches are cold, when a query needs several owners.
 
 [An earlier trial](cold-reads.md#the-cost-of-a-warm-read) had dropped filters in memory, since they saved 2 to 7%. But there every page was cached and every file open.
-They were first kept on the heap. With the three other caches that could have filled five sixths of it, so they moved off it. A shared arena would have been safer than `malloc`, but closing one
+They were first kept on the heap. Beside those read from the archive, that left 520 to 600 MB live, of 1 GB, and full collections took 230 ms. So both moved off it. A shared arena would have been safer than `malloc`, but closing one
 waits for every runnable thread, and an eviction deletes hundreds of parts.
 
 ## Fewer bytes from the disk

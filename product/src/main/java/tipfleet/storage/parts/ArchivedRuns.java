@@ -1,7 +1,5 @@
 package tipfleet.storage.parts;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,20 +67,12 @@ public final class ArchivedRuns {
         }
     }
 
-    /** A piece of a part's header, filter or directory. */
-    private record Chunk(Part part, long position) {}
-
     private record Range(long position, int length) {}
 
     private final ObjectStore archive;
     private final LongAdder reads;
     private final ArchiveTurns readTurns;
-    private final Cache<Chunk, byte[]> chunks = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CHUNK_CACHE_BYTES)
-            .weigher((Chunk _, byte[] bytes) -> bytes.length + 128)
-            .build();
-
+    private final ChunkCache chunks = new ChunkCache(CHUNK_CACHE_BYTES);
     /** Parts that a read has found damaged or missing, until {@link #takeSuspects}. */
     private final Set<Part> suspects = ConcurrentHashMap.newKeySet();
 
@@ -223,7 +213,7 @@ public final class ArchivedRuns {
         } catch (DamagedFileException e) {
             // Another replica may have replaced the object with its own, so that cached chunks no longer fit it.
             suspect(part);
-            chunks.asMap().keySet().removeIf(chunk -> chunk.part().equals(part));
+            chunks.forget(part);
             return search.with(PartReader.open(part, shards, new ChunkedBytes(part, ranges, ranges)));
         }
     }
@@ -285,10 +275,10 @@ public final class ArchivedRuns {
 
     private ChunkedBytes.Ranges cached(Part part, ChunkedBytes.Ranges ranges) {
         return (position, length) -> {
-            byte[] chunk = chunks.getIfPresent(new Chunk(part, position));
+            byte[] chunk = chunks.get(part, position);
             if (chunk == null) {
                 chunk = ranges.read(position, length);
-                chunks.put(new Chunk(part, position), chunk);
+                chunks.put(part, position, chunk);
             }
             return chunk;
         };

@@ -1,0 +1,66 @@
+package tipfleet.storage.parts;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.Cleaner;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.NativeMemory;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.ReferenceCount;
+
+/**
+ * Pieces of archived parts' headers, filters and directories. They are kept off the heap, where only a full collection would
+ * free those that were evicted. Any thread may use it.
+ */
+final class ChunkCache {
+    private static final int ENTRY_BYTES = 256;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private record Place(Part part, long position) {}
+
+    private record Held(MemorySegment memory, ReferenceCount users) {
+        void release() {
+            if (users.release()) {
+                NativeMemory.free(memory);
+            }
+        }
+    }
+
+    private final Cache<Place, Held> chunks;
+
+    ChunkCache(long mostBytes) {
+        chunks = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(mostBytes)
+                .weigher((Place _, Held held) -> (int) held.memory().byteSize() + ENTRY_BYTES)
+                .<Place, Held>removalListener(
+                        (_, held, _) -> Objects.requireNonNull(held).release())
+                .build();
+        CLEANER.register(this, chunks::invalidateAll);
+    }
+
+    /** A copy, or null. */
+    byte @Nullable [] get(Part part, long position) {
+        Held held = chunks.getIfPresent(new Place(part, position));
+        if (held == null || !held.users().tryRetain()) {
+            return null;
+        }
+        try {
+            return held.memory().toArray(ValueLayout.JAVA_BYTE);
+        } finally {
+            held.release();
+        }
+    }
+
+    void put(Part part, long position, byte[] chunk) {
+        MemorySegment copy = NativeMemory.allocate(chunk.length).copyFrom(MemorySegment.ofArray(chunk));
+        chunks.put(new Place(part, position), new Held(copy, new ReferenceCount()));
+    }
+
+    void forget(Part part) {
+        chunks.asMap().keySet().removeIf(place -> place.part().equals(part));
+    }
+}
