@@ -69,7 +69,7 @@ So replicas began every call, and half were worked on and then refused. Gateways
 | Keep such calls in the window | A gateway cannot tell an old hash from a recent one, so a hung archive would stop both |
 | A fixed number at once | A hung archive would fill it, and refuse the calls that owners can answer. The right number also differs tenfold between machines |
 | Raise the priority of begun work | Imports and sealing would starve in its place |
-| **What the replica finishes in 120 ms, and only while its processor is full** | Chosen (`HistoryLimit`). The call is first tried with leave to ask nobody, so a refusal costs other machines nothing |
+| **What the replica finishes in a fixed time, and only while its processor is full** | Chosen (`HistoryLimit`). The call is first tried with leave to ask nobody, so a refusal costs other machines nothing |
 
 These are single runs of nine replicas with a quota, over a computed year, with a client that retries. The two builds had different quotas, and the later one also asks peers less, so compare only within a build.
 
@@ -83,6 +83,20 @@ These are single runs of nine replicas with a quota, over a computed year, with 
 
 The real machines then carried twice the usual load with no failure, though calls had become half as dear too. Two smaller changes went with it, and were not measured apart. A replica that is no owner now stands in only while most have time to spare.
 And queries yield to late sealing with 16 reads at once, where 4 allowed far fewer reads than the peak needs.
+
+With a zone lost at that load, 13% of requests failed, and the limit was part of the cause. It aimed at 120 ms, could fall to 8 calls, and began at 15% idle. But a call's time on those machines comes from the scheduler, and hardly from the number of calls.
+The worst replicas made 110 reads of the archive a second, which is what that floor allows, and others 450. Each refused call came back several times, and the retries filled the core.
+
+So the limit now aims at 180 ms, stops at 32, and begins at 7% idle. A replica refuses early at most one call for each that it starts, and a longer queue stays in the window. Recent calls then wait too, which is the price.
+Three savings went with that. A balance goes to its owner. Calls and all replies share packets from 25% idle. And `overloaded` rests a link for 100 ms, where it was 400 or more. They were measured only together, once, on the nine replicas with 0.2 core:
+
+| Offered/s | Before: p99; failed; archive reads/s | After |
+| --- | --- | --- |
+| 1,300 | 963 ms; none; 1,140 | 165 ms; none; 1,000 |
+| 1,800 | 1,688 ms; none; 1,460 | 1,155 ms; none; 2,690 |
+| 3,600 | over 5 s; 5.1%; 1,360 | 3,949 ms; 0.5%; 3,170 |
+
+In the last two rows more bytes crossed zones, 57 to 66% against 24 to 38%, and the median wait was two to four times as long. Some of the further reads were for a client's second try at a slow call.
 
 The limit depends on seeing that the processor is full. Replicas that shared four cores of a larger, half idle machine still collapsed, since neither the host's idle time nor a quota showed it.
 
