@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt;
@@ -45,7 +44,6 @@ final class DeepBlocks {
     private final OldBlocks oldBlocks;
     private final Spool spool;
     private final Map<Hash, BlockInfo> unserved = new ConcurrentHashMap<>();
-    private final Set<BlockInfo> readBack = ConcurrentHashMap.newKeySet();
 
     DeepBlocks(Hash head, ArchivedBlocks archive, OldBlocks oldBlocks, Spool spool) {
         this.head = head;
@@ -63,12 +61,10 @@ final class DeepBlocks {
         BlockInfo block = file.info();
         if (unserved.size() > MAX_BRANCH) {
             unserved.clear();
-            readBack.clear();
         }
-        if (!readBack.contains(block)) {
-            readBack(archive.put(file, TIMEOUT));
+        if (!block.equals(unserved.get(block.hash()))) {
+            unserved.put(block.hash(), archive.put(file, TIMEOUT));
         }
-        unserved.put(block.hash(), block);
     }
 
     boolean isArchived(Hash block) throws IOException {
@@ -105,15 +101,13 @@ final class DeepBlocks {
     }
 
     private void readBack(BlockInfo block) throws IOException {
-        if (readBack.contains(block)) {
-            return;
-        } else if (spool.has(block)) {
+        if (spool.has(block)) {
             archive.mend(block, spool.path(block), TIMEOUT);
         } else if (!archive.isSound(block, TIMEOUT)) {
+            unserved.remove(block.hash());
             throw new IOException("it has no sound copy of block %d, %s; if that lasts, post it again"
                     .formatted(block.height(), block.hash()));
         }
-        readBack.add(block);
     }
 
     private OldBlocks.@Nullable Stored served(Hash hash, Chain chain) throws InterruptedException {

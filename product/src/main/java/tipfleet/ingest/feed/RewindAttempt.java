@@ -2,7 +2,10 @@ package tipfleet.ingest.feed;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
@@ -34,6 +37,7 @@ final class RewindAttempt {
     private final DeepBlocks blocks;
     private final BlockInfo end;
     private final PostTerms terms;
+    private final Set<BlockInfo> readBack = new HashSet<>();
 
     RewindAttempt(Registrar registrar, ObjectStore archive, DeepBlocks blocks, BlockInfo end, PostTerms terms) {
         this.registrar = registrar;
@@ -108,8 +112,10 @@ final class RewindAttempt {
                 "the ledger has forked after block {}; reading back {} served blocks before the fleet rewinds",
                 base,
                 plan.abandoned().size());
-        blocks.readBack(plan.branch());
-        blocks.readBack(plan.abandoned());
+        // The newest tips go first, since another feed may not have uploaded them yet.
+        blocks.readBack(Stream.concat(plan.abandoned().reversed().stream(), branch.stream())
+                .filter(readBack::add)
+                .toList());
         return new RewindRequest.Secured(
                 chain.tipBranch().getLast().hash(),
                 new ArchivedRewinds(archive).put(plan),
@@ -127,7 +133,10 @@ final class RewindAttempt {
                     return last.subList(i + 1, last.size());
                 }
             }
-            if (length >= count) {
+            if (length >= count
+                    || last.stream()
+                            .anyMatch(
+                                    entry -> !entry.abandoned() && entry.block().height() <= base.height())) {
                 throw new IOException("its settled log lacks block " + base);
             }
         }
