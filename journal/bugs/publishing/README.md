@@ -46,3 +46,4 @@
 - [`?wait=tip` answered `abandoned` for a final block after its feed had been cut off](wait-tip-false-abandoned.md)
 - [After 257 rivals at one height, a dead branch was served for good](rivals-at-one-height.md)
 - [A staged rival, or an ancestor of the first block, raised `Ledger-Lost` on a healthy fleet](staged-rival-raises-ledger-lost.md)
+- [A feed could call the hash of an imported block new](index-ignores-imported-past.md)

@@ -67,13 +67,16 @@ final class SettledHashes {
         this.archive = archive;
     }
 
-    /** Whether no entry that the chain has forgotten has this hash. False only means that somebody else must be asked. */
+    /**
+     * Whether no entry that the chain has forgotten has this hash. False only means that somebody else must be asked, as
+     * for an imported past, which is not in the log.
+     */
     boolean rulesOut(Hash hash, Chain chain) {
         long wanted = UNSALTED.point(hash);
         cutting.readLock().lock();
         try {
             Proof known = proof;
-            if (known == null || lacking(known, chain) > 0) {
+            if (known == null || lacking(known, chain) > 0 || chain.past() != null) {
                 return false;
             }
             Walk walk = walk(known.pages(), page -> has(page, wanted));

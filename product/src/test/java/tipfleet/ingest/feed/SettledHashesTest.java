@@ -16,8 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -55,6 +57,15 @@ class SettledHashesTest {
             assertThat(hashes.rulesOut(FRESH, chain())).isTrue();
         }
         assertKnowsTheLog();
+    }
+
+    @Test
+    void noHashIsRuledOutOnceAPastHasBeenImported() throws IOException {
+        index(140);
+
+        Chain withPast = chain().apply(new ChainEvent.PastImported(new ImportedPast(10, 100, 0)));
+
+        assertThat(hashes.rulesOut(FRESH, withPast)).isFalse();
     }
 
     @Test
