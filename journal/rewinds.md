@@ -37,3 +37,18 @@ F is the last block that both branches share.
 It has one log, one feed, one replica and one rewind, and an archive that never goes back. It says nothing of runs that span F, of the log's pages, of streams, or of a second fork during the crossing. Posts are refused until the crossing ends.
 
 `scripts/simulate rewinds` runs the real log, leader and replica sessions through two rewinds a seed, with faults, old disks and late requests. `DeepForkIT` and `chaos --deep-forks` use real processes.
+
+## Measured
+
+`tipfleet chaos --deep-forks --block-interval 60ms --block-size 5KB --replicas 3 --rate 200 --duration 190s --seed 5` ran the whole fleet on four cores of a busy host. It kept every promise over eight rewinds and 87,668 checked answers.
+
+| Depth | From the branch's first post until it is served, faults included |
+| --- | --- |
+| 17 | 2.9, 2.9 and 8.6 s |
+| 40 | 3.1 and 3.4 s |
+| 400 | 5.0 and 18.7 s |
+| 1,000 | 7.9 s |
+
+The founding takes 2.2 s of each. In the two slow ones, every replica was wiped or every node killed.
+
+An earlier run, with `--tokens` and seed 3 at a load average of 165, gave 117,746 right answers over eleven rewinds. But it broke the limits on prompt refusals and failed requests: after a restart of every node, and once 3 s after a rewind.
