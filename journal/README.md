@@ -59,6 +59,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [One class for an index](index-seam.md) | An index says what it takes from a block, and picks its rules from short lists. The window's entries are made on first use, and runs are read backward for rising order. |
 | [The second catalog](catalog-2.md) | An index covers the heights of its runs, and unknown ones are carried along. It has the design for imports, retired runs and rewinds. |
 | [Bases for old history](bases.md) | Each index keeps its runs, and gains one base that is derived from them. A run's name says where to read, so a hash takes one read and a list two. |
+| [Sealed history after a rewind](truncated-runs.md) | Readers cut old catalogs themselves, and one cursor hides what a run has above the fork. |
 | [Bulk import](bulk-import.md) | Machines make one plan from the blocks alone, and meet through notes in the archive. |
 | [The log hash](log-hash.md) | A sum, and not a chain of hashes, names a history. An upgraded fleet's replicas vote on its first value. |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |

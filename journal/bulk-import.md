@@ -35,9 +35,9 @@ bottom as a mark. The imported entries have negative numbers, so the log's pages
 Its 116 accounts need no table. They are the DAO, the contracts that its creator made with nonces 1 to 57, and each one's first contract. Their leading digits match all of go-ethereum's list.
 No mainnet node was at hand, so the fork has been passed only in a unit test. If a node's traces of that block do not add up, the follower stops as before.
 
-## Speed so far
+## Speed
 
-The target is 2 full-size blocks a second for each core, and 200 of Ethereum's size. It is missed, and nothing has been tuned yet.
+The target is 2 full-size blocks a second for each core, and 200 of Ethereum's size. The first version took:
 
 | Blocks | Cores | Seconds | Processor seconds for a block, user and system |
 | --- | --- | --- | --- |
@@ -47,5 +47,20 @@ The target is 2 full-size blocks a second for each core, and 200 of Ethereum's s
 Runs of 500 large blocks on 8 cores, and of 300,000 blocks of 1 KB on 32, passed the limits that I had set, of about 80 and 110 s with their set-up. 500 blocks are only 16 segments, so half the cores rest while those are cut.
 In a profile, parsing and encoding took half of the time in Java. Each block is also written twice and read three times: for the archive, for a scratch copy to cut from, and for parity. Cutting straight from
 the loader's memory would spare most of that. The parallel collector and huge pages in `import.options` have not been measured by themselves.
+
+These changes came next. They were measured only together, once, on four cores of a machine with a load of 200.
+
+- A segment's blocks are fetched once, for both parity and cutting. Small ones stay in memory.
+- A pass of the cutter gets 512 MiB and not 160, and passes run side by side.
+- Eight small segments are cut as one, which spares a merge.
+- Uploads and downloads hold no core.
+- A fold waits for 64 periods, or the end. An import on S3 that seemed never to end, in a test build that folds every 32 blocks, was rewriting its bases for each period.
+
+| Blocks | Seconds, before and after | Processor seconds for a block |
+| --- | --- | --- |
+| 144 of 25 MB, the later run with `-Xmn2g` | 40 and 43; 31 | 0.83 and 0.85; 0.75 |
+| 4,200 of 150 KB | 25 and 26; 15 | 0.015 and 0.016; 0.012 |
+
+Before them, `perf` gave the kernel 44% of the time for large blocks, and 30% went to clearing fresh pages for the heap and the page cache. So reading blocks again was not the main cost, as I had guessed.
 
 **A wrong guess.** I took the plan for a function of the notes alone. But the planner samples a run to size its hash index, and a repeat found that run deleted. So samples are noted too.

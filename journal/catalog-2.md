@@ -20,13 +20,7 @@ Runs stay under `runs/1/`, since their format has not changed. A kind with other
 
 Nothing would use these yet. Each is a component added to `StoredCatalog`. An older reader ignores and drops such a component, so one that ships after 0.7.0 needs the next feature level.
 
-**A run that is valid only up to a height**, for rewinds.
-
-- Let `SortedRun.last` be the last valid height, and add `cutTo`, which only the name uses. `covers`, the plan of merges and the archive's search then need no change.
-- `LocalRuns` learns its runs from file names, so it must be given the catalog's shortened ones, and clip its search as `RemoteSearch` does. A merge must skip an input's entries above `last`.
-- An entry of a `NEWEST` index above `last` says nothing. Reads fall back on `STATES`, as they do for past heights, and the next fold must take that account's state from there.
-- The old, wider run would win a join. So a rewind founds a generation that starts at the shorter count, and stamps keep the longer catalogs out. A replica replaces its adopted catalog, and does not join it.
-- The new log hash is the old one `minus` the entries given up.
+**A run that is valid only up to a height** has [since been built](truncated-runs.md).
 
 **Retiring a kind's old runs**, when another kind takes over, as a hash index would from `TRANSACTIONS`. Leaving them out does nothing, since a join brings them back. Store a floor for each kind's name,
 join floors by their maximum, and drop runs that end below. Count the retired heights as covered in the name, and let the collector treat such runs as replaced. [The hash index](bases.md) turned out not to need this.

@@ -60,3 +60,7 @@ Etherscan reports a rate limit with HTTP 200. Ours is 429, which ethers retries 
 Its `proxy` calls and token balances become JSON-RPC at the front, and so reach an upstream node by the path that was already tested.
 
 A proxy names its client in one header, as an address or a key's owner, so the product knows nothing of keys. An answer's cost is its class and size. The bytes that it read would be truer, but they differ between replicas, and a cached answer has none.
+
+This command measures what the three indexes cost:
+
+    "$JAVA_HOME/bin/java" -Xmx3g -cp lab/target/test-classes:target/tipfleet-lab.jar tipfleet.storage.run.IndexCosts SCRATCH_FOLDER

@@ -83,9 +83,44 @@ runs below. The machine's speed differed twofold between runs: on a quiet one th
 absent one and 15 for a history page. Release 0.4.0 was not timed beside that run, so we do not claim that look-ups were halved overall. A page at a random depth
 of the busiest account became 4.5 times dearer, which is the price of bounding its pointers.
 
+## The store's benchmark
+
+```
+taskset -c 0,1 bench/store-benchmark --dir A --blocks 570 --among 40 --disk-budget 5.5GB
+taskset -c 0,1 bench/store-benchmark --dir B --blocks 310 --among 2 --disk-budget 10GB
+```
+
+These time one store alone, doing the work of one replica among so many, on the synthetic ledger with full-size blocks and no
+forks. Uploads of parts are only pretended. Blocks go to an archive in the same folder, which takes 20 MB for each. The figures below predate sealing's read-back and parity, which now count as cutting.
+
+Each figure is from one run as of `a0a2016`, on a shared AMD EPYC virtual machine, with a replica's inlining options and every file in the page
+cache.
+
+| CPU for one block, ms | Adding | Cutting | Merging | In all |
+| --- | --- | --- | --- | --- |
+| One of 40 replicas, over 570 blocks | 5 | 38 | 12 | 55 |
+| One of 2 replicas, over 310 blocks | 6 | 67 | 23 | 95 |
+
+Each further level of merging adds about 4 ms among 40, and there are four. The figure for merging includes one fold of the balances,
+which takes longer as the number of accounts grows.
+
+| CPU for one read, µs, over 310 blocks | One of 2 replicas |
+| --- | --- |
+| Balance, Zipf | 3.9 |
+| Balance, uniform | 5.5 |
+| Transaction in the newest 18 blocks | 3.0 |
+| Transaction in any block | 7.6 |
+| Absent transaction | 1.8 |
+| Page of a block | 23 |
+| First page of a history, Zipf, with 14 items on average | 28 |
+| Page at a random depth in the largest history | 289 |
+
+The last row is slow because each such page loads another block's index. Paging on from there reuses it. That commit read through mappings; reads
+now take system calls, and cost more.
+
 ## Beside release 0.4.0
 
-One run each of the [store's benchmark](../docs/storage.md#measured). Release 0.4.0 ran a few minutes earlier, when the machine was quieter.
+One run each of the [store's benchmark](#the-stores-benchmark). Release 0.4.0 ran a few minutes earlier, when the machine was quieter.
 
 | CPU for one block, ms | Adding | Cutting | Merging | In all |
 | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.IndexPass;
 import tipfleet.storage.index.Indexes;
 
-/** Prints what each index costs a block: the processor time to cut it, and its bytes in the archive. See docs/indexes.md. */
+/** Prints what each index costs a block: the processor time to cut it, and its bytes in the archive. See journal/explorer-indexes.md. */
 final class IndexCosts {
     private static final Shards SHARDS = new Shards(1);
     private static final int ROUNDS = 3;

@@ -31,7 +31,7 @@ import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.duty.TaskStep;
 
-/** Times one store alone: importing the synthetic ledger, restarting and reading. See docs/storage.md. */
+/** Times one store alone: importing the synthetic ledger, restarting and reading. See journal/sharing-history.md. */
 @Command(name = "store-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 final class StoreBenchmark implements Callable<Integer> {
     /** The default fork window, and two blocks on their way. */
