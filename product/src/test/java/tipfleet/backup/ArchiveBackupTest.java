@@ -31,7 +31,10 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Rewind;
+import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.log.ReplicatedState;
@@ -44,6 +47,7 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.RecoveryKeys;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
@@ -398,6 +402,49 @@ class ArchiveBackupTest {
             chain = chain.inGeneration(generation);
         }
         record();
+    }
+
+    @Test
+    void aCopyIsRenewedAfterARewindButNotDuringIt() throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.ONE));
+        transactions = 3;
+        serve(14);
+        record();
+        backUp(source);
+
+        List<Settled> log = chain.recentSettled();
+        List<Settled> removed = log.subList(5, log.size());
+        ledger.subList(5, ledger.size()).clear();
+        head = names.child(ledger.getLast(), 3);
+        ledger.add(head);
+        BlockInfo end = new ArchivedBlocks(archive).put(EncodedBlock.of(head), TIMEOUT);
+        RewindPlan plan = RewindPlan.of(chain, removed, List.of(end));
+        LogCut cut = LogCut.of(chain, log.subList(0, 5), removed);
+        chain = chain.apply(new ChainEvent.Frozen(new Rewind(
+                        log.get(4).block(),
+                        end,
+                        Finality.NONE,
+                        end.digest(),
+                        plan.abandoned().size(),
+                        cut)))
+                .inGeneration(2);
+        record();
+        assertThatThrownBy(() -> backUp(source)).hasMessageContaining("in the middle of a rewind");
+
+        while (!chain.isHead(end.hash())) {
+            chain = chain.apply(plan.next(chain, 1));
+        }
+        chain = chain.apply(chain.moveTip(end.hash(), 1, chain.settledCount()));
+        record();
+        assertThat(backUp(source).losses()).isZero();
+
+        try (BlockStore restored =
+                Stores.open(folder.resolve("restored"), Stores.TINY, Archives.over(copy), () -> {})) {
+            restored.upkeep().allowSkip(chain.settledCount());
+            Stores.work(restored);
+            Stores.add(restored, head);
+            assertThat(Stores.refusals(restored, ledger, names, new Random(1))).isZero();
+        }
     }
 
     @Test

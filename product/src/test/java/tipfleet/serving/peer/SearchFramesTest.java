@@ -9,6 +9,8 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.index.Indexes;
@@ -35,17 +37,20 @@ class SearchFramesTest {
                 .isEqualTo(expected.writeLong(9).writeInt(8).writeLong(7).writeInt(6));
     }
 
-    @Test
-    void aLongKeyAndARisingRangeArrive() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aLongKeyARisingRangeAndABranchArrive(int branch) {
         List<Search> heard = new ArrayList<>();
 
         SearchFrames.answer(
-                frame(OF_A_PAIR).skipBytes(Integer.BYTES), Indexes.STANDARD.with(PairIndex.PAIRS), search -> {
+                frame(OF_A_PAIR.on(branch)).skipBytes(Integer.BYTES),
+                Indexes.STANDARD.with(PairIndex.PAIRS),
+                search -> {
                     heard.add(search);
                     return Findings.none(search);
                 });
 
-        assertThat(heard).containsExactly(OF_A_PAIR);
+        assertThat(heard).containsExactly(OF_A_PAIR.on(branch));
     }
 
     @Test
