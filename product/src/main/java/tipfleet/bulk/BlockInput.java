@@ -3,6 +3,7 @@ package tipfleet.bulk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.publish.CanonicalBlocks;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.BinaryBlock;
@@ -19,7 +20,7 @@ public interface BlockInput extends AutoCloseable {
     record Raw(long number, Bytes bytes, boolean binary, long stateFrom) {
         BlockJson.Exported parse() throws IOException {
             return binary
-                    ? new BlockJson.Exported(BinaryBlock.parse(bytes.array()), stateFrom, null)
+                    ? new BlockJson.Exported(CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), stateFrom, null)
                     : BlockJson.readExported(new ByteArrayInputStream(bytes.array()));
         }
     }

@@ -26,6 +26,7 @@ import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
@@ -163,6 +164,20 @@ class BulkImportTest {
 
         BlockExport export = BlockExport.from(null, archive, ArchiveRecords.newestChain(archive));
         assertThat(export.block(export.chain(tip.hash()).get(7))).isEqualTo(blocks.get(7));
+    }
+
+    @Test
+    void aBinaryBlocksJsonIsCheckedAndRewrittenAsInAPost() throws IOException {
+        assertRefused("bad, block 1: ethereum", file("bad", withMember("{\"a\":")));
+
+        BlockInfo loose = run(archive, file("loose", withMember("{ \"b\": 1, \"a\": 2 }")));
+
+        assertThat(loose).isEqualTo(run(markedArchive(), file("sorted", withMember("{\"a\":2,\"b\":1}"))));
+    }
+
+    private static byte[] withMember(String json) {
+        return BinaryBlock.toBytes(new Block(
+                1, Sample.hash(2), Sample.hash(1), 0, List.of(), List.of(), Bytes.wrap(json.getBytes(UTF_8))));
     }
 
     @Test

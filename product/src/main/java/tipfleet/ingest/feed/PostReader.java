@@ -3,15 +3,13 @@ package tipfleet.ingest.feed;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.BranchBody;
+import tipfleet.ingest.publish.CanonicalBlocks;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
-import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockfile.BinaryBlockReader;
@@ -54,7 +52,7 @@ final class PostReader {
         return switch (form) {
             case JSON -> List.of(encode(BlockJson.read(body)));
             case BINARY -> List.of(readBinary(new BinaryBlockReader(body), declaredBytes));
-            case BRANCH -> Parallel.mapAll(BranchBody.read(body), block -> encode(canonical(block)));
+            case BRANCH -> Parallel.mapAll(BranchBody.read(body), block -> encode(CanonicalBlocks.of(block)));
         };
     }
 
@@ -62,15 +60,15 @@ final class PostReader {
     private Posted readBinary(BinaryBlockReader reader, long declaredBytes) throws IOException {
         int count = reader.header().transactionCount();
         if (count < 0 || count > declaredBytes / BinaryBlockReader.SMALLEST_TRANSACTION_BYTES) {
-            return encode(canonical(reader.read((_, transaction) -> transaction)));
+            return encode(CanonicalBlocks.of(reader.read((_, transaction) -> transaction)));
         }
         return encode(reader.header(), declaredBytes, encoder -> {
             Block block = reader.read((index, sent) -> {
-                Transaction transaction = canonical(index, sent);
+                Transaction transaction = CanonicalBlocks.of(index, sent);
                 encoder.add(transaction);
                 return transaction;
             });
-            return canonical(block, block.transactions());
+            return CanonicalBlocks.of(block, block.transactions());
         });
     }
 
@@ -86,45 +84,6 @@ final class PostReader {
             BlockEncoder encoder = new BlockEncoder(header, binaryBytes, push);
             Block block = arrival.await(encoder);
             return new Posted(block, encoder.finish(block), push.isPushed(), earlierUse);
-        }
-    }
-
-    private static Block canonical(Block block) {
-        List<Transaction> sent = block.transactions();
-        return canonical(
-                block,
-                IntStream.range(0, sent.size())
-                        .mapToObj(index -> canonical(index, sent.get(index)))
-                        .toList());
-    }
-
-    private static Block canonical(Block block, List<Transaction> transactions) {
-        Bytes ethereum = block.ethereum().isEmpty() ? Bytes.EMPTY : canonical(block.ethereum(), "ethereum");
-        return new Block(
-                block.height(), block.hash(), block.parent(), block.time(), transactions, block.accounts(), ethereum);
-    }
-
-    private static Transaction canonical(int index, Transaction t) {
-        return t.ethereum().isEmpty()
-                ? t
-                : new Transaction(
-                        t.hash(),
-                        t.from(),
-                        t.to(),
-                        t.value(),
-                        t.fee(),
-                        t.nonce(),
-                        t.succeeded(),
-                        t.data(),
-                        canonical(t.ethereum(), "transactions[" + index + "].ethereum"),
-                        t.transfers());
-    }
-
-    private static Bytes canonical(Bytes member, String field) {
-        try {
-            return BlockJson.canonical(member.array());
-        } catch (IllegalArgumentException e) {
-            throw ApiException.badRequest(field + ": " + e.getMessage());
         }
     }
 }

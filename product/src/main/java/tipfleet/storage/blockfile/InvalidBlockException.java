@@ -7,7 +7,7 @@ public final class InvalidBlockException extends IllegalArgumentException {
     private final String field;
     private final String problem;
 
-    InvalidBlockException(String field, String problem) {
+    public InvalidBlockException(String field, String problem) {
         super(field + ": " + problem);
         this.field = field;
         this.problem = problem;
