@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +22,11 @@ import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parts.ArchiveTurns;
+import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Gap;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 
@@ -72,6 +77,13 @@ class StoreRewindTest {
         fleet.grow(16);
         fleet.rest();
 
+        List<Settled> recorded = new ArrayList<>();
+        Catalog catalog = fleet.catalog();
+        var runs = new ArchivedRuns(fleet.bucket, new LongAdder(), new ArchiveTurns(() -> false));
+        for (SizedRun each : catalog.runs(Indexes.BLOCKS)) {
+            runs.readEither(new Part(each.run(), 0), catalog.shards(), reader -> recorded.addAll(reader.settled()));
+        }
+        assertThat(recorded).containsExactlyInAnyOrderElementsOf(fleet.log.subList(0, (int) catalog.settledCount()));
         assertArchived(fleet.bucket);
     }
 
