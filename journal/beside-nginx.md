@@ -102,6 +102,11 @@ sleeps a fifth. With 80 links it cost the same. Polls [now go to a bare majority
 **The p99** must be near 1 ms, so every stall of over 1 ms counts, and together they may take 1% of the time. At 10,000 requests/s the young collections took 2 to 3 ms, in each of the two processes. The compilers kept the
 loops waiting for up to 4 ms, which is one tick of this kernel, for 0.8% of the time, a minute after the start. Imports did so for 0.1%. We tried no cure.
 
+**The load client** spends 30% of its time sending, 5% receiving and 13% going to sleep, which together is about the target. The model takes 18%. At 20,000 requests/s it took 27.5 and 26.8 µs for a request. Reading whole
+responses past Netty gave 27.4 and 22.9, and sending every 250 µs as well, in place of 100, gave 28.5 and 23.1. That is within the noise, so neither was kept. On small machines its packets cost far more than all of this.
+
+**A start** gains from [training on more of the code](cost-of-old-history.md#training). **Direct balances** were not profiled again.
+
 ## Other ways to ask
 
 | Gateway and replica together, in N | REST | JSON-RPC | Ratio; the target is 1.3 |
