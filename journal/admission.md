@@ -59,6 +59,9 @@ The returning replicas gave about 40% of their quota to the compilers, and a fif
 Two later runs gave 55% and 128%, of capacities that were measured as 19,200 and 12,500 a second. The worse run's low point was the rig's: three starting JVMs took three of its four cores, and the survivors got under three quarters of their quota.
 Before that the survivors gave 67% for 10 s and then 100 to 110%, with the compiler busy throughout. Requests were still refused 45 s after the return, which is 9 s of a whole core.
 
+A third run, at 0.12 core, gave **68%**, and there the cores were half idle. After the return, five replicas answered about 2,200 calls a second, where the two survivors had answered 2,700. The survivors' query threads
+had about the same time as before, and the cold ones' a quarter of their quota. We have not found where the answers went. The capacity had also fallen from 11,600 to 5,200 during that run's surge, which gave 127% of their mean.
+
 ## Calls for old history
 
 On 45 real one-core machines with a year of history, the fleet collapsed at its usual load. A call leaves the window when it waits for an owner or the archive, and most of its work comes after that.
