@@ -38,8 +38,11 @@ gets the highest level, since otherwise two replicas could plan overlapping merg
 | `EVENTS`, `ASSETS` and `COUNTS` in the archive | 0, 0 and 0.9 MB | 2.2, 0.7 and 0.7 MB |
 | The older runs | 39.6 MB | 42.8 MB |
 
-So the standard ledger loses 0.4 to 1.4% of a core, and its queries read no new index. Their rate was not compared directly. A ledger of tokens loses 11 to 18%.
-It parses and hashes each block for the window, and again for each index that is cut; sharing that work is the next gain.
+So the standard ledger loses 0.4 to 1.4% of a core, and its queries read no new index. A ledger of tokens loses 11 to 18%.
+Those figures are from when each block was parsed three times. A cutting pass now parses it once for all its indexes; that gain was not timed. The window's reading stays apart, since it keeps only the start of each key.
+
+`tipfleet bench cost --only COST` ran the standard mix on a build without the three indexes and the window's events, then twice with them, and then without again. A request cost 6.34, 5.77, 5.67 and 5.73 N, with all imports and sealing.
+So no slowdown showed. But N itself moved between 7.5 and 11.3 µs on that busy machine, so these runs cannot resolve 5%.
 
 ## Wrong guesses
 
@@ -54,7 +57,8 @@ The first version passed every test on small blocks. At full size, with some 70 
 ## Deposits, Etherscan and proxies
 
 A full-size block's payments are 14 to 18 MB, and took 0.2 to 0.6 s through a gateway on loopback. The manual's watcher stayed within one block of the tip with a million addresses.
-It has not run at a longer round trip, since the kernel had no netem.
+`bench/routes deposits` repeats that through a proxy that adds a round trip of 20 ms. In one run of a minute, the watcher made up a start of ten blocks in 8 s. It was then within one block, except for two jumps of 5 to 7 that it made up in 5 s, and a last sample of 2.
+The proxy delays bytes, but has no handshake, slow start or limit on bandwidth, so a real network will be slower.
 
 Etherscan reports a rate limit with HTTP 200. Ours is 429, which ethers retries and `etherscan-api` throws on. Both take a status of 0 with an array or a certain message for an empty list, so no error has either.
 Its `proxy` calls and token balances become JSON-RPC at the front, and so reach an upstream node by the path that was already tested.
