@@ -61,7 +61,7 @@ class SealingFirstTest {
             fleet.skippedTasks.clear();
             fleet.bucket.setFull(true);
             fleet.round();
-            assertThat(readsAtOnce(fleet, query)).isEqualTo(4);
+            assertThat(readsAtOnce(fleet, query)).isEqualTo(16);
 
             fleet.bucket.setFull(false);
             fleet.rest();
@@ -139,7 +139,7 @@ class SealingFirstTest {
     private static void assertYieldsToSealing(StoreFleet fleet, Function<Snapshot, Object> query) throws IOException {
         fleet.bucket.setFull(true);
         fleet.grow(8);
-        assertThat(readsAtOnce(fleet, query)).isEqualTo(4);
+        assertThat(readsAtOnce(fleet, query)).isEqualTo(16);
 
         fleet.bucket.setFull(false);
         fleet.rest();
