@@ -47,8 +47,8 @@ class FaultScheduleTest {
                 .isEqualTo(FaultSchedule.drawn(7, ofMinutes(1)).episodes())
                 .isNotEqualTo(FaultSchedule.drawn(8, ofMinutes(1)).episodes());
         assertThat(schedule.withZoneFaults(7).steps().map(Step::kind))
-                .containsAll(
-                        EnumSet.complementOf(EnumSet.of(FaultKind.CRASH, FaultKind.POWER_LOSS, FaultKind.HUNG_DISK)));
+                .containsAll(EnumSet.complementOf(
+                        EnumSet.of(FaultKind.CRASH, FaultKind.REWIND, FaultKind.POWER_LOSS, FaultKind.HUNG_DISK)));
         assertThat(schedule.withPowerLoss().has(FaultKind.KILL)).isFalse();
     }
 

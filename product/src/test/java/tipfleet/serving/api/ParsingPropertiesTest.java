@@ -81,6 +81,8 @@ public class ParsingPropertiesTest {
                 assertThat(query.answer(new Admitted(new Tip(1, null, 0), snapshot).newView(), "", new Bodies())
                                 .status())
                         .isIn(Status.OK, Status.NOT_FOUND);
+            case Route.Document page ->
+                assertThat(page).isIn(Router.route(HttpMethod.GET, "/"), Router.route(HttpMethod.GET, "/openapi.yaml"));
             case Route other ->
                 assertThat(other)
                         .isInstanceOfSatisfying(
