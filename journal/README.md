@@ -15,6 +15,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
 | [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
 | [Rewinds](rewinds.md) | A deep fork takes a frozen chain, a new generation, and hidden tips. An operator only permits it. |
+| [The roster's tree](roster-tree.md) | In a large fleet the leader tells one replica in each zone, and replicas pass the roster on. |
 | [Quick and merged polls](merged-polls.md) | A poll leaves at once, and many fronts poll through a few replicas. |
 | [Tip leases](leases.md) | A gateway holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. On one machine the median wait halved; no gain in the p99 was shown. They [could give older answers](bugs/tip/frozen-host-older-answer.md), and are **replaced** by [quicker polls](merged-polls.md). |
 | [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md), and its probation by [a shorter one](benching-less.md). |

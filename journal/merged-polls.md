@@ -50,3 +50,25 @@ The worse runs:
 - 100 gateways with 30,000 requests a second had a p99 of 10 to 20 ms before, and 21 to 60 after, with the median down from 5 to 1.5. The fronts' two threads were then four fifths busy.
 
 There the mergers share a thread with their fronts. I take that for the cause, but only a larger machine can show it.
+
+## A bare majority, and a thread for polls
+
+On real machines with five nodes, polls were 9,300 of a gateway's 26,000 packets a second. A front asked every follower, and the leader once a millisecond. It now asks the quickest majority of followers, and the next run there had 5,200.
+The price is that a node's stall delays the polls of the next 3 ms. What counts as a proof is unchanged, and the models already let any message be lost.
+
+`PollBenchmark` now has five nodes, 400 replicas that renew, and blocks. It ends by silencing a zone with its mergers, the leader and another node. Every proof then needs the new leader, whose loop also wrote to each replica.
+These are single runs with six gateways at 300 requests a second each, on four cores. No request was refused.
+
+| Wait for a proof, p99; longest | Calm | The 10 s of the loss | The next 10 s |
+| --- | --- | --- | --- |
+| Polls on the leader's loop | 3.4; 10 ms | 13.8; 43 ms | 6.2; 18 ms |
+| On a loop of their own | 3.3; 9 ms | 6.2; 23 ms | 2.2; 9 ms |
+
+So proofs do not stop for the election. They would if the leader fell silent after only some of the three survivors had heard of a tip's start. No run hit that moment; the wait would be an election's 240 to 420 ms.
+
+Merging now begins at 65 fronts, and not 33. That is by calculation: a one-core cloud machine carried 6,500 packets a second, and a merger for five busy gateways would need over twice that. Mergers on such machines have not been tried.
+
+**The worse tail on a full machine was at least partly the rig.** A late thread took only one of a front's due requests on each turn, so at real rates its backlog grew to a minute. With that mended, 100 gateways at 1,800 requests a second had a p99 of 53 to 70 ms
+on four full cores, and 106 ms in the loss. The threads alone were 20 to 27 ms late, so the goal of 5 ms needs a larger machine to judge.
+
+On 32 idle cores, at `d7d2ca95` and real rates, three runs with 100 gateways had a p99 of 6.0 to 6.8 ms (on a noisy host), 3.4 and 3.7. Three with 400 replicas had 4.8 to 6.1 ms. No request was refused. Those runs ended before the zone's loss.
