@@ -43,11 +43,12 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedRewinds;
 
 /**
- * One coordinator node. It has three busy threads, so that none of their work can delay another's:
+ * One coordinator node. It has four busy threads, so that none of their work can delay another's:
  *
  * <ul>
  *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed, with help from
  *       {@link SpillingLoops more loops} in a very large fleet;
+ *   <li>{@code polls} answers polls;
  *   <li>{@code peers} carries the links to the other nodes, and answers quorum rounds;
  *   <li>{@code log} runs Raft, and is the only one that waits for the disk.
  * </ul>

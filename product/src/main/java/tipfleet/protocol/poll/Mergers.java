@@ -2,11 +2,11 @@ package tipfleet.protocol.poll;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
+import tipfleet.protocol.shard.Shards;
 
 /**
  * Chooses the replica that merges one front's polls. Fronts that disagree, or choose badly, lose only time.
@@ -43,8 +43,7 @@ public record Mergers(String kind, String front, @Nullable String zone) {
 
     /** Rendezvous hashing: a replica that comes or goes moves only the fronts that it gets or had. */
     private static Comparator<RosterEntry> drawnFor(String key) {
-        long seed = (long) key.hashCode() << Integer.SIZE;
-        return Comparator.comparingLong(
-                entry -> new SplittableRandom(seed + entry.id().hashCode()).nextLong());
+        long seed = Shards.seed(key);
+        return Comparator.comparingLong(entry -> Shards.mix(seed, entry.id().hashCode()));
     }
 }

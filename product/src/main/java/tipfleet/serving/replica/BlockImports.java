@@ -26,8 +26,10 @@ final class BlockImports {
     /** A replica that lacks more settled blocks than this skips those that the archive has sealed. A full one always does. */
     private static final int MOST_REPLAYED = 32;
 
-    /** A served block that is further below the tip holds nothing back, so peers send it only as they have time. */
-    private static final int URGENT_BELOW_TIP = 2;
+    /** A served block that is further below the tip, in heights and in bytes, holds nothing back. Peers send it only as they have time. */
+    private static final int URGENT_HEIGHTS = 2;
+
+    private static final long URGENT_BYTES = 50_000_000;
 
     /**
      * What is left to the caller after a step.
@@ -122,11 +124,12 @@ final class BlockImports {
                 .map(Registered::block)
                 .toList();
         Tip tip = planned.tip();
-        long oldHeight = tip == null ? Long.MIN_VALUE : tip.block().height() - URGENT_BELOW_TIP;
+
         fetcher.want(
                 missing,
                 roles::isOptional,
-                block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
+                block -> live.contains(block)
+                        && (tip == null || isNear(block, tip.block().height()) || !served.contains(block)));
         archiveFetcher.want(
                 missing.stream()
                         .filter(block -> served.contains(block) || !live.contains(block) || planned.isCrossing())
@@ -136,6 +139,11 @@ final class BlockImports {
             archiveFetcher.wantAtOnce(missing.stream().filter(live::contains).toList(), clock.getAsLong());
         }
         store.upkeep().served(served);
+    }
+
+    static boolean isNear(BlockInfo block, long tipHeight) {
+        long depth = tipHeight - block.height();
+        return depth <= URGENT_HEIGHTS || depth * block.sizeBytes() <= URGENT_BYTES;
     }
 
     /** The first block's parent is the chain's root until something settles, and then the first entry's parent. */

@@ -29,7 +29,7 @@ class MergersTest {
                 .filter(Objects::nonNull)
                 .collect(groupingBy(merger -> merger, counting()));
 
-        assertThat(fronts.values()).hasSize(21).allMatch(count -> count <= Mergers.MOST_UNMERGED);
+        assertThat(fronts.values()).hasSize(21).allMatch(count -> count <= 32);
         for (RosterEntry front : replicas) {
             RosterEntry merger = mergerOf(front, replicas);
             assertThat(

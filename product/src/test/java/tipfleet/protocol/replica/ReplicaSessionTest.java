@@ -43,6 +43,7 @@ class ReplicaSessionTest implements SessionEffects {
     private final List<ToCoordinator> sent = new ArrayList<>();
     private final List<Confirmation> decisions = new ArrayList<>();
     private final List<StampedChain> copies = new ArrayList<>();
+    private final List<Roster> rosters = new ArrayList<>();
     private final List<Tip> lostTips = new ArrayList<>();
     private final GrowingChain chain = new GrowingChain(16);
     private final Tip first = chooseNext();
@@ -68,6 +69,17 @@ class ReplicaSessionTest implements SessionEffects {
 
         assertThat(standing.leaseEnd()).isEqualTo(sentAt + Timing.LEASE).isLessThan(sentAt + 2 * SECOND);
         assertThat(copies).containsExactly(new StampedChain(1, chain.get()));
+    }
+
+    @Test
+    void aRelayedRosterIsTakenOnlyIfItIsNewerAndTheLeaderHearsOfIt() {
+        grant(1);
+        session.rosterRelayed(new Roster(7, List.of()));
+        session.rosterRelayed(new Roster(6, List.of()));
+        runFor(Timing.RENEWAL_INTERVAL);
+
+        assertThat(rosters).extracting(Roster::version).containsExactly(7L);
+        assertThat(((ToCoordinator.Renewal) sent.getLast()).rosterVersion()).isEqualTo(7);
     }
 
     @Test
@@ -468,7 +480,9 @@ class ReplicaSessionTest implements SessionEffects {
     public void sourcesChanged(Sources sources) {}
 
     @Override
-    public void rosterChanged(Roster roster) {}
+    public void rosterChanged(Roster roster) {
+        rosters.add(roster);
+    }
 
     @Override
     public long entriesHeldOf(Chain heard) {
