@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
@@ -104,7 +105,12 @@ public final class Training {
             try (var ledger = FollowedLedger.of(urls, TRAFFIC.warmUp().plus(TRAFFIC.duration()))) {
                 new Meter().measure(ledger, urls, TRAFFIC, _ -> {});
             }
-            // The recording is written as the process exits.
+            // The recording is written as the process exits. On one core the other nodes would leave it too little
+            // time.
+            Stream.of(Role.values())
+                    .flatMap(each -> fleet.nodes(each).stream())
+                    .filter(node -> !node.equals(watched))
+                    .forEach(LocalNode::kill);
             watched.stop();
         }
     }
