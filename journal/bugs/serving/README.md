@@ -13,6 +13,7 @@
 - [An empty line after a body turned an idle connection into a 408](empty-line-brings-false-408.md)
 - [The manual overstated what ethers does on a WebSocket](ethers-socket-manual.md)
 - [A gateway took an idle replica that is far away for an overloaded one](far-replica-seems-overloaded.md)
+- [A short page's cursor outlasted a fork that had removed the page's items](cursor-below-its-page.md)
 - [The feed ignored a misspelt parameter, so a block that was meant to be staged became the tip](feed-ignores-misspelt-parameters.md)
 - [A fork of the fleet's first block stalled subscriptions, and stopped streams with tooOld](first-block-fork-stalls-subscription.md)
 - [A fork closed a logs subscription with 1009 though no block was near the limit](fork-closes-logs-subscription.md)

@@ -23,8 +23,11 @@ public record ChainTransactionsRead(Paging paging) implements PageRead<StoredTra
         if (full || range.top() - range.bottom() < MOST_BLOCKS) {
             return Lookup.of(page.build(paging::at, historyFrom));
         }
-        return Lookup.of(page.endAt(
-                paging.at(chain.header(heights.getLast()), paging.ascending() ? Integer.MAX_VALUE : 0), historyFrom));
+        List<StoredTransaction> items = page.items();
+        Cursor next = paging.mayPassOver(items)
+                ? paging.at(chain.header(heights.getLast()), paging.ascending() ? Integer.MAX_VALUE : 0)
+                : paging.at(items.getLast());
+        return Lookup.of(new Page<>(items, next, historyFrom));
     }
 
     @Override

@@ -69,7 +69,7 @@ public record EventsRead<T>(EventPattern<T> pattern, Paging paging) implements P
             bytes += stored.transaction().weightBytes();
             if (matches.isEmpty() && !more) {
                 misses++;
-                reached = stored;
+                reached = paging.mayPassOver(items) ? stored : reached;
             }
             for (Placed<T> match : paging.ascending() ? matches : matches.reversed()) {
                 more |= items.size() == paging.limit();

@@ -44,9 +44,8 @@ final class PageBuilder<T> {
         return more;
     }
 
-    /** A page that ends short, since its search has looked as far as it may. */
-    Page<T> endAt(Cursor next, @Nullable Long historyFrom) {
-        return new Page<>(items, next, historyFrom);
+    List<T> items() {
+        return items;
     }
 
     /** The page, with the cursor that {@code at} gives for its last item unless the list ends there. */

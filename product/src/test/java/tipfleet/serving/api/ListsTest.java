@@ -9,7 +9,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -83,6 +85,7 @@ class ListsTest {
                 .toArray(Block[]::new));
 
         assertThat(replica.get("/v1/transactions").json().at("/data/items")).hasSize(3);
+        assertNextNames("/v1/transactions", 2_499, 0);
         assertThat(all("/v1/transactions?"))
                 .hasSize(6)
                 .isEqualTo(all("/v1/transactions?order=asc").reversed());
@@ -160,6 +163,15 @@ class ListsTest {
 
         assertThat(replica.get(target).json().at("/data/items")).hasSize(1);
         assertThat(all(target)).map(item -> item.get("index").intValue()).containsExactly(4_800, 2_400, 0);
+        assertNextNames(target, 7, 4_800);
+    }
+
+    /** A cursor below the last item would outlast a fork that removes that item. */
+    private void assertNextNames(String target, long height, int index) throws IOException {
+        var next = ByteBuffer.wrap(
+                Base64.getUrlDecoder().decode(replica.get(target).at("/data/next")));
+        assertThat(next.getLong(1)).isEqualTo(height);
+        assertThat(next.getInt(1 + Long.BYTES + Hash.BYTES)).isEqualTo(index);
     }
 
     private long heightAt(String query) throws IOException {
