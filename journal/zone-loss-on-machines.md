@@ -45,3 +45,64 @@ The right column is a budget, not a measurement. `bench/aged` had counted only r
 - Those calls ran at a lower priority than the loop that admitted new ones.
 - Gateways spilled over to other zones and to replicas that did not own the key, so a call took over two searches in place of 0.6.
 - Sealing starved. A replica then allowed four reads of the archive at a time, and made 20 a second in place of 340.
+
+## The second run: the peak holds, and the loss does not
+
+This is `ed1e3920`, with four cores for each gateway. Many changes went in together, so none is measured alone here:
+[a limit on old calls](admission.md), filters in memory, no search for a base that a peer lacks, no second search for one key,
+no pings while a call waits for the archive, and polls to a bare majority. The computed archive also began to answer in one write, which was a cost of the rig and not of the product.
+
+| For each call | First run | Second | Third |
+| --- | --- | --- | --- |
+| Calls a second, at a host that is 81 to 92% busy | 300 | 610 | 620 |
+| Packets on gateways' links | 3.9 | 2.4 | 1.7 |
+| Searches at other replicas | 0.6 | 0.35 | 0.18 |
+| Packets for a read of the archive | 5.5 | 2.6 | 2.6 |
+| Reads of the disk | 1 | 0.62 | 0.47 |
+| Processor time in Java | 770 µs | 375 µs | 360 µs |
+
+The first column is of one replica, and the others are means of all. Before the plan began, the fleet carried 40,000 requests/s for 45 s with none failed.
+
+| Period | p99 | Failed | p99 of recent keys |
+| --- | --- | --- | --- |
+| The usual load | 96 ms | none | 32 ms |
+| The peak | 2.6 s | 0.09% | 317 ms |
+| The 10 s of the loss | | 13% | 369 ms |
+| The zone is away | | 7% | 422 ms |
+| It returns, for 80 s | | 20% | 1.2 s |
+| The usual load, with the large merge due | 356 ms | 9 requests | 81 ms |
+| The second peak | | 5% | 1.1 s |
+| The second loss; away; an empty return | | 44%; 45%; 41% | 1.5 to 2.3 s |
+| The usual load again | | 9% | 2.1 s |
+| 60% killed, for 100 s | | 17% | 1.3% failed |
+
+The new limit throttled too hard. A replica that refused 1,200 calls a second made 110 reads of the archive, and one that refused 150 made 450.
+Sealing fell 111 blocks behind, and stood still for minutes. We did not find why. Live heaps reached 600 MB, so the caches of indexes moved off the heap.
+
+The checker called P1 broken for one block that "was never published". It is the parent of the first block in the publisher's record. An earlier publisher, which kept no record, had posted it for the single rates.
+
+## The third run: emptier disks, and still a miss
+
+This is `ec3d4c48`. [Performance](../docs/performance.md#small-machines) has its periods. It is kinder than the second in three ways: about 700 blocks waited for a fold in place of 1,800, which
+is as 400 replicas stand in the middle of a period; no large merge came; and no client asked the replicas directly. So its fewer searches are not all the code's doing.
+
+The loss still failed a tenth of the requests, and **it was not only a lack of processor time**. Failures came in two spells, in the first 5 s and from 15 to 40 s. Between and after those, under 1% failed.
+In 20 s that began 25 s after the loss, the survivors refused 186 calls a second each with `history_unavailable`, and those with the most idle time refused the most: about 400 a second at 10 to 17% idle, and none when full.
+The second run had almost no such refusals in its first loss. We have two guesses, and have tested neither:
+
+- `ArchiveTurns` allows 32 searches at once. Those replicas made 440 to 760 reads a second, and the limit on old calls is off while a host has over 7% idle time.
+- `OwnerSearches` refuses a search whose owners are silent once its hedges are spent.
+
+Retries then doubled the work, since the standard client asks again after 250 ms. The harsh client, which retries at once, failed nothing in either loss, and had a p99 of 1.2 s.
+
+## What is left
+
+| Problem | What has been tried |
+| --- | --- |
+| The refusals above | Nothing |
+| Returning replicas take 30 s for 43 blocks, pull them from the full survivors, and are then benched every 13 s | Asking the archive first was written, but never run |
+| Merges run on full and on returning replicas | Putting them off was written, but never run on a fleet |
+| In the overloads, 68 attempts of the third run waited just over 2 s for a refusal, which breaks P3. The second run had such waits too | Nothing. Some came at several gateways in the same instant, so a client's host may be the cause |
+| At the peak, idle time ranges from 3 to 38% between hosts, and calls for hashes from 250 to 510 a second | Nothing |
+
+A run at full size would only repeat these. The three runs took 154 core-hours.
