@@ -13,7 +13,7 @@ mkdir -p "target/$name"
 cp -R tipfleet target/tipfleet{,-lab}.jar target/lib etc docs journal ./*.md "target/$name"
 # The last two are examples that the docs link to.
 cp --parents scripts/{find-jdk.sh,install} lab/src/main/resources/tipfleet/lab/chaos/episodes.txt \
-  lab/src/test/wallets/src/deposits.ts "target/$name"
+  lab/src/test/wallets/src/{deposits,explorer}.ts "target/$name"
 tar -C target --owner=0 --group=0 --mode=u+rw,go=u,go-w -czf "target/$name.tar.gz" "$name"
 rm -r "target/$name"
 echo "$PWD/target/$name.tar.gz"
