@@ -88,21 +88,32 @@ is as 400 replicas stand in the middle of a period; no large merge came; and no 
 
 The loss still failed a tenth of the requests, and **it was not only a lack of processor time**. Failures came in two spells, in the first 5 s and from 15 to 40 s. Between and after those, under 1% failed.
 In 20 s that began 25 s after the loss, the survivors refused 186 calls a second each with `history_unavailable`, and those with the most idle time refused the most: about 400 a second at 10 to 17% idle, and none when full.
-The second run had almost no such refusals in its first loss. We have two guesses, and have tested neither:
+The second run had almost no such refusals in its first loss. We had two guesses:
 
 - `ArchiveTurns` allows 32 searches at once. Those replicas made 440 to 760 reads a second, and the limit on old calls is off while a host has over 7% idle time.
 - `OwnerSearches` refuses a search whose owners are silent once its hedges are spent.
 
 Retries then doubled the work, since the standard client asks again after 250 ms. The harsh client, which retries at once, failed nothing in either loss, and had a p99 of 1.2 s.
 
+## The fourth run: the first guess was right
+
+A trial build of `f3a4900f` counted each refusal's cause, and three replicas in four had 160 turns at the archive in place of 32. It also put merges off on busy replicas, and
+let returning ones ask the archive first. It had no trained cache, and its peak was worse than the third run's. None of these changes is in the product.
+
+Over the minute of the loss, the seven survivors with 32 turns failed about 149,000 searches for want of one, and the 23 with 160 about 7,000. Silent owners did not show among the causes.
+The seven had only half of their turns nearly throughout, since a replica yields those to its upkeep. One client failed 1.6% of its requests in the 10 s of the loss, and 0.06 to 7% in each 5 s afterwards.
+The p99 stayed above 1.7 s, so more turns would not meet the target: the hosts are full too. The returning replicas that we looked at caught up in 6 to 16 s, but 31% of requests failed in the first 5 s of the return.
+
+That limit protects sealing from queries at a slow archive, so it cannot simply be raised. It should probably give way to the limit on old calls.
+
 ## What is left
 
 | Problem | What has been tried |
 | --- | --- |
-| The refusals above | Nothing |
-| Returning replicas take 30 s for 43 blocks, pull them from the full survivors, and are then benched every 13 s | Asking the archive first was written, but never run |
-| Merges run on full and on returning replicas | Putting them off was written, but never run on a fleet |
+| Searches run out of turns at the archive | The fourth run |
+| Returning replicas take 30 s for 43 blocks, pull them from the full survivors, and are then benched every 13 s | Asking the archive first, in the fourth run |
+| Merges run on full and on returning replicas | Putting them off, in the fourth run, which had no large merge |
 | In the overloads, 68 attempts of the third run waited just over 2 s for a refusal, which breaks P3. The second run had such waits too | Nothing. Some came at several gateways in the same instant, so a client's host may be the cause |
 | At the peak, idle time ranges from 3 to 38% between hosts, and calls for hashes from 250 to 510 a second | Nothing |
 
-A run at full size would only repeat these. The three runs took 154 core-hours.
+A run at full size would only repeat these. The four runs took 185 core-hours.
