@@ -24,6 +24,14 @@ the cap on first owners counts shards of hashes and of accounts together. Later 
 Reading its counts showed two faults. The fold of hashes came first, so the heads, which free room, could wait for hours behind it. And each 115 MB part of hashes was synced into the cache, where it evicted the heads, which were then downloaded again.
 Hashes now go last, and a part of their base that was merged from the archive is not kept. Neither change was timed.
 
+## Merges on full hosts
+
+On 45 real machines, merges did show in the waits. A zone returned at the peak, and its replicas spent 15% of their cores on sealing and merging while they fetched 43 blocks in 30 s. Sealing fell 111 blocks behind, and then it and the
+merge of 2,048 blocks ran unpaced: at the usual load the p99 rose from 95 ms to between 200 and 1,300.
+
+A merge now waits for up to five minutes while its replica is catching up or the machine is under 20% idle. An overdue one runs then, but keeps its pace, and a replica that is catching up cuts at its usual pace too.
+That has not been measured, and why sealing stood still for minutes was not found.
+
 ## Second copies
 
 At the end of a period, the unfolded runs were 530 GB, and 275 GB of that were transactions kept whole under their hashes. A replica's cache is 5.4 GB, and this one had 5.05 GB of those runs and no balances but its own.

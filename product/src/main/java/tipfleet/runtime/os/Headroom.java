@@ -20,6 +20,7 @@ public final class Headroom {
     private static final long BYTES_PER_IDLE_CORE_SECOND = 150_000_000;
 
     private static final double FULL_UNDER_IDLE = 0.07;
+    private static final double BUSY_UNDER_IDLE = 0.2;
 
     /** On a small virtual machine, a process's packets and reads can cost several times as much as its own threads. */
     private static final double LEAST_OWN_SHARE = 0.125;
@@ -42,6 +43,11 @@ public final class Headroom {
     /** Whether there is hardly any to spare, and this process's own work is a large part of the cause. */
     public static synchronized boolean isFull() {
         return idleShare() < FULL_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
+    }
+
+    /** Like {@link #isFull}, but also if a merge would make it so. */
+    public static synchronized boolean isBusy() {
+        return idleShare() < BUSY_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
     }
 
     /** From 0 to 1, over the last period that has ended. Periods end only at calls, so a rare caller gets a long mean. */

@@ -31,6 +31,9 @@ public final class RunMerger {
     private static final double CORE_SHARE = 0.12;
     private static final long LONGEST_POLL_NANOS = 15_000_000_000L;
 
+    /** Merges wait out a peak or a catch-up, but only for so long. */
+    private static final long LONGEST_DELAY_NANOS = 300_000_000_000L;
+
     private final RunPolicy policy;
     private final ArchivedRuns archived;
     private final ArchivedCatalogs catalogs;
@@ -44,6 +47,7 @@ public final class RunMerger {
     private final Map<SizedRun, SealingJob> jobs = new LinkedHashMap<>();
     private Catalog planned = Catalog.EMPTY;
     private @Nullable MergePlanner plannedBy;
+    private long hadTimeNanos;
 
     public RunMerger(
             RunPolicy policy,
@@ -64,6 +68,7 @@ public final class RunMerger {
         this.files = files;
         this.standing = standing;
         this.timing = timing;
+        hadTimeNanos = timing.clock().getAsLong();
         source = new MergeSource(files, catalog, policy, pace);
         sampler = new KeySampler(archived, catalog, timing);
     }
@@ -86,9 +91,16 @@ public final class RunMerger {
         plan(catalog, planner);
         jobs.values().removeIf(SealingJob::isSealed);
         pressure.mergingOverdue = jobs.keySet().stream().anyMatch(merge -> planner.isOverdue(merge, catalog));
-        // Then no merge hurries, since the window shrinks by sealing and not by merges.
+        boolean hasTime =
+                !timing.paced() || (duties.isActive() && !timing.busy().getAsBoolean());
+        long now = timing.clock().getAsLong();
+        hadTimeNanos = hasTime ? now : hadTimeNanos;
+        if (!hasTime && !pressure.mergingOverdue && now - hadTimeNanos < LONGEST_DELAY_NANOS) {
+            return TaskStep.IDLE;
+        }
+        // While sealing is late no merge hurries, since the window shrinks by sealing and not by merges.
         boolean sealingLate = pressure.sealingOverdue;
-        pace.setShare(timing.paced() && (sealingLate || !pressure.mergingOverdue) ? CORE_SHARE : 1);
+        pace.setShare(timing.paced() && (sealingLate || !hasTime || !pressure.mergingOverdue) ? CORE_SHARE : 1);
         source.giveWay(sealingLate);
         Part left = unmerged.get();
         if (left != null) {

@@ -89,7 +89,8 @@ public final class SegmentSealer {
             job = new SealingJob(
                     runs, salted, source, cut -> catalog.with(segment, salted, cut), archived, catalogs, files, timing);
         }
-        boolean urgent = pressure.sealingOverdue || budget.isFull();
+        // Nobody waits for a replica that is catching up, and it needs its core for blocks.
+        boolean urgent = (pressure.sealingOverdue && duties.isActive()) || budget.isFull();
         pace.setShare(timing.paced() && !urgent ? CORE_SHARE : 1);
         if (job.build(duties) || (!job.isSealed() && job.await(LONGEST_POLL_NANOS))) {
             return TaskStep.WORKED;

@@ -21,6 +21,24 @@ class StaggeredMergesTest {
     private static final RunPolicy EIGHT_SEGMENTS_MERGE = new RunPolicy(6, 0, 8, 2 << 10, 7, 3);
 
     @Test
+    void aBusyReplicaPutsOffAMergeButNotForEver(@TempDir Path own) throws IOException {
+        try (StoreFleet fleet = new StoreFleet(own, 1, 0, 1L << 32, new RunPolicy(2, 0, 4, 1 << 20, 7, 3))) {
+            fleet.paced = true;
+            fleet.busy = true;
+            fleet.start("replica-0");
+            fleet.grow(11);
+            fleet.rest();
+            assertThat(new ArchivedCatalogs(fleet.archive).read().runs(Indexes.HISTORY))
+                    .hasSize(4);
+
+            fleet.rest();
+
+            assertThat(new ArchivedCatalogs(fleet.archive).read().runs(Indexes.HISTORY))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void replicasMergeOneAfterAnother(@TempDir Path folder) throws IOException {
         try (StoreFleet fleet = new StoreFleet(folder, 1, 0, 1L << 32, EIGHT_SEGMENTS_MERGE)) {
             fleet.paced = true;

@@ -123,6 +123,7 @@ final class StoreFleet implements AutoCloseable {
 
     boolean leased = true;
     boolean paced;
+    boolean busy;
     ImportedPast past;
 
     /** How many entries the chain remembers. */
@@ -157,7 +158,8 @@ final class StoreFleet implements AutoCloseable {
     }
 
     StoreSettings settings() {
-        HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofMinutes(1), paced);
+        HistoryTiming timing =
+                new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofMinutes(1), paced, () -> busy);
         return new StoreSettings(budgetBytes, 0, 8, false, policy, timing);
     }
 
