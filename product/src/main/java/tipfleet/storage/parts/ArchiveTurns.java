@@ -6,21 +6,31 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import tipfleet.runtime.os.Parallel;
 
 /**
  * Limits how much of one kind of work queries have at the archive. If a whole fleet filled the archive's queues with it, sealing
  * and repair would wait there too. An unsealed window then evicts more, which makes more such work, until the tip stops.
+ *
+ * <p>The limit is what the archive has lately finished in {@link #QUEUE_SECONDS}. So it stays ahead of any load that the archive
+ * answers faster than that, and leaves a full machine to the limit on old calls. Only a slow archive meets it.
  */
 public final class ArchiveTurns {
-    /** A read of the archive takes a millisecond of a small core, so more would gain nothing. */
-    private static final int AT_ONCE = 32;
+    /** Half of it, while yielding, is still more than the limit on old calls gives a whole call. */
+    private static final double QUEUE_SECONDS = 0.4;
 
-    /** Enough for a replica's 400 reads a second at the peak, so that yielding costs no answers unless the archive is slow. */
-    private static final int AT_ONCE_WHILE_YIELDING = 16;
+    private static final int LEAST = 32;
+    private static final int MOST = 256;
 
-    private final Semaphore permits = new Semaphore(AT_ONCE, true);
+    /** A turn takes its share of these, so the limit can move while others hold theirs. */
+    private static final int PERMITS = 1 << 20;
+
+    private final Semaphore permits = new Semaphore(PERMITS, true);
     private final BooleanSupplier yielding;
+    private final LongSupplier clock;
+    private double finishedPerSecond;
+    private long countedNanos;
 
     /** Work that waits for the archive. */
     @FunctionalInterface
@@ -28,8 +38,15 @@ public final class ArchiveTurns {
         R run() throws IOException;
     }
 
+    /** While {@code yielding}, a slow archive gets half as much. */
     public ArchiveTurns(BooleanSupplier yielding) {
+        this(yielding, System::nanoTime);
+    }
+
+    ArchiveTurns(BooleanSupplier yielding, LongSupplier clock) {
         this.yielding = yielding;
+        this.clock = clock;
+        countedNanos = clock.getAsLong();
     }
 
     /**
@@ -45,7 +62,7 @@ public final class ArchiveTurns {
 
     /** Does the work in its turn, and throws if that does not come in time. */
     public <R> R take(long longestWaitNanos, Work<R> work) throws IOException {
-        int weight = yielding.getAsBoolean() ? AT_ONCE / AT_ONCE_WHILE_YIELDING : 1;
+        int weight = PERMITS / atOnce();
         try {
             if (!permits.tryAcquire(weight, longestWaitNanos, TimeUnit.NANOSECONDS)) {
                 throw new IOException("too many queries are waiting for the archive");
@@ -55,9 +72,24 @@ public final class ArchiveTurns {
             throw new InterruptedIOException("the replica is stopping");
         }
         try {
-            return work.run();
+            R result = work.run();
+            count(1);
+            return result;
         } finally {
             permits.release(weight);
         }
+    }
+
+    private int atOnce() {
+        double turns = Math.max(LEAST, count(0) * QUEUE_SECONDS);
+        return (int) Math.min(MOST, yielding.getAsBoolean() ? turns / 2 : turns);
+    }
+
+    /** Adds finished work to a rate that decays with a time constant of one second, and returns that rate. */
+    private synchronized double count(int finished) {
+        long nowNanos = clock.getAsLong();
+        finishedPerSecond = finishedPerSecond * Math.exp((countedNanos - nowNanos) / 1e9) + finished;
+        countedNanos = nowNanos;
+        return finishedPerSecond;
     }
 }
