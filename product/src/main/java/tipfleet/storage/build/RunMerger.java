@@ -31,9 +31,6 @@ public final class RunMerger {
     private static final double CORE_SHARE = 0.12;
     private static final long LONGEST_POLL_NANOS = 15_000_000_000L;
 
-    /** Merges wait out a peak or a catch-up, but only for so long. */
-    private static final long LONGEST_DELAY_NANOS = 300_000_000_000L;
-
     private final RunPolicy policy;
     private final ArchivedRuns archived;
     private final ArchivedCatalogs catalogs;
@@ -42,12 +39,12 @@ public final class RunMerger {
     private final HistoryTiming timing;
     private final HistoryPressure pressure;
     private final DutyCycle pace;
+    private final MergeDelay delay;
     private final MergeSource source;
     private final KeySampler sampler;
     private final Map<SizedRun, SealingJob> jobs = new LinkedHashMap<>();
     private Catalog planned = Catalog.EMPTY;
     private @Nullable MergePlanner plannedBy;
-    private long hadTimeNanos;
 
     public RunMerger(
             RunPolicy policy,
@@ -68,7 +65,7 @@ public final class RunMerger {
         this.files = files;
         this.standing = standing;
         this.timing = timing;
-        hadTimeNanos = timing.clock().getAsLong();
+        delay = new MergeDelay(timing.clock());
         source = new MergeSource(files, catalog, policy, pace);
         sampler = new KeySampler(archived, catalog, timing);
     }
@@ -93,9 +90,7 @@ public final class RunMerger {
         pressure.mergingOverdue = jobs.keySet().stream().anyMatch(merge -> planner.isOverdue(merge, catalog));
         boolean hasTime =
                 !timing.paced() || (duties.isActive() && !timing.busy().getAsBoolean());
-        long now = timing.clock().getAsLong();
-        hadTimeNanos = hasTime ? now : hadTimeNanos;
-        if (!hasTime && !pressure.mergingOverdue && now - hadTimeNanos < LONGEST_DELAY_NANOS) {
+        if (delay.putsOff(hasTime) && !pressure.mergingOverdue) {
             return TaskStep.IDLE;
         }
         // While sealing is late no merge hurries, since the window shrinks by sealing and not by merges.
