@@ -22,6 +22,7 @@
 - [One cut part of a newly merged `BLOCKS` run made the next backup spoil a good copy](damaged-merge-spoils-copy.md)
 - [`export --chain` left out the start of the chain, and exited with 0](export-chain-cut-short.md)
 - [With a damaged record, `export --chain` left out `stateFrom`](export-drops-state-from.md)
+- [`export` printed blocks that were staged for a rewind, and never served](export-prints-staged-branch.md)
 - [A backup took its own full temporary folder for blocks that the archive had lost](full-temp-called-archive-loss.md)
 - [A warning of the JVM could land in the output of `export`](jvm-warning-in-export.md)
 - [`publish` could refuse the export of a block that had been posted in binary](publish-export-cannot-be-published.md)

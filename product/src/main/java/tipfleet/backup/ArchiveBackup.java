@@ -85,6 +85,8 @@ public final class ArchiveBackup {
 
         HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalogs, scratch);
         long losses = history.copy(LogPage.firstRemembered(earlier), patience);
+        // After the blocks, so that each one that was copied has its mark.
+        losses += history.copyAll(ArchiveKeys.STAGED);
         losses += history.copyAll(ArchiveKeys.CLAIMS);
         losses += history.copyAll(ArchiveKeys.MOVES);
         if (!earlier.restores().containsAll(record.chain().restores())) {

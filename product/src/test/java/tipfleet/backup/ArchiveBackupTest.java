@@ -448,6 +448,15 @@ class ArchiveBackupTest {
     }
 
     @Test
+    void aBlockThatWasOnlyStagedForARewindIsStillSoInTheCopy() throws IOException {
+        BlockInfo staged = new ArchivedBlocks(archive).stage(EncodedBlock.of(names.child(head, 3)), TIMEOUT);
+
+        assertThat(backUp(source).losses()).isZero();
+
+        assertThat(new ArchivedBlocks(copy).isOnlyStaged(staged, TIMEOUT)).isTrue();
+    }
+
+    @Test
     void aBlockUnderAnotherNameDoesNotCountAsCopied() throws IOException {
         BlockInfo tip = chain.tip().block();
         String key = ArchiveKeys.block(tip.hash(), tip.digest());

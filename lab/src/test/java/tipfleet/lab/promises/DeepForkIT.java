@@ -96,6 +96,7 @@ class DeepForkIT {
         assertThat(tryPublish(shared, returned).err())
                 .contains("was abandoned before", "tipfleet rewind --to " + shared.hash());
         assertRight(taken);
+        assertThat(fleet.export(returned.hash()).err()).contains("no record of serving it");
         assertThat(fleet.run("rewind", "--to", shared.hash()).status()).isZero();
         assertRight(returned);
         assertExports(taken);

@@ -63,7 +63,7 @@ final class DeepBlocks {
             unserved.clear();
         }
         if (!block.equals(unserved.get(block.hash()))) {
-            unserved.put(block.hash(), archive.put(file, TIMEOUT));
+            unserved.put(block.hash(), archive.stage(file, TIMEOUT));
         }
     }
 

@@ -24,6 +24,7 @@ public final class ArchiveKeys {
     public static final String RECORDS = "records/";
     public static final String BLOCKS = "blocks/";
     public static final String PENDING = "pending/";
+    public static final String STAGED = "staged/1/";
     public static final String MEMBERS = "members/";
     public static final String RUNS = "runs/";
     public static final String PARITY = "parity/";
@@ -69,6 +70,11 @@ public final class ArchiveKeys {
     /** The digest is in the key, because one block has a different file in each format, and no object may change. */
     public static String block(Hash hash, Hash digest) {
         return blockPrefix(hash) + HEX.formatHex(digest.toBytes());
+    }
+
+    /** The empty object which says that a block's file was stored for a rewind, before anybody had served it. */
+    public static String stagedMark(Hash hash, Hash digest) {
+        return STAGED + block(hash, digest).substring(BLOCKS.length());
     }
 
     /** The folder is the hash's last byte, since some ledgers' hashes all begin alike. */

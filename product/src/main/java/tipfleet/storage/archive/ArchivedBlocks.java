@@ -71,6 +71,28 @@ public final class ArchivedBlocks {
         return block.info();
     }
 
+    /**
+     * Like {@link #put}, for a block that may never be served. Its mark goes first, so that a crash cannot leave it looking like a tip
+     * that the log has lost. A file that is there already may be such a tip, and gets no mark.
+     */
+    public BlockInfo stage(EncodedBlock block, Duration timeout) throws ArchiveAwayException {
+        BlockInfo info = block.info();
+        if (archive.stat(key(info), timeout).isEmpty()) {
+            archive.put(ArchiveKeys.stagedMark(info.hash(), info.digest()), new byte[0], timeout);
+        }
+        return put(block, timeout);
+    }
+
+    /**
+     * For a block that the settled log lacks: whether it came by {@link #stage}, and no replica has handed it over as a former tip, which
+     * adds a spare.
+     */
+    public boolean isOnlyStaged(BlockInfo block, Duration timeout) throws ArchiveAwayException {
+        return archive.stat(ArchiveKeys.stagedMark(block.hash(), block.digest()), timeout)
+                        .isPresent()
+                && archive.stat(spares().key(block), timeout).isEmpty();
+    }
+
     /** Like {@link #upload}, but a copy that is there counts only once it has been read back. Returns whether it uploaded. */
     public boolean mend(BlockInfo block, Path file, Duration timeout) throws IOException {
         if (isSound(block, timeout)) {

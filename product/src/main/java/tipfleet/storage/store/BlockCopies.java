@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.ByteSource;
@@ -32,8 +33,12 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
         T read(ByteSource file, long sizeBytes) throws IOException;
     }
 
-    /** What the first sound copy gives. Throws if there is none, or if the served file is not known and the archive's copies differ. */
-    <T> T read(Hash hash, @Nullable BlockInfo served, Reader<T> reader) throws IOException {
+    /**
+     * What the first sound copy gives. Throws if there is none, or if the served file is not known and the archive's copies differ.
+     *
+     * @param logWasRead whether {@code served} comes from a search of the whole settled log
+     */
+    <T> T read(Hash hash, @Nullable BlockInfo served, boolean logWasRead, Reader<T> reader) throws IOException {
         List<String> failures = new ArrayList<>();
         for (Path path : stores.stream()
                 .flatMap(store -> Stream.of(store.block(hash), store.kept(hash)))
@@ -46,7 +51,13 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
                 }
             }
         }
-        List<T> found = archive == null ? List.of() : fromArchive(archive, hash, served, reader, failures);
+        List<T> found = archive == null
+                ? List.of()
+                : fromArchive(
+                        archive,
+                        served == null ? candidates(archive, hash, logWasRead) : List.of(served),
+                        reader,
+                        failures);
         if (found.size() == 1) {
             return found.getFirst();
         } else if (!found.isEmpty()) {
@@ -63,12 +74,11 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
 
     /** One block may have a file in each format, and those read alike. */
     private static <T> List<T> fromArchive(
-            ObjectStore archive, Hash hash, @Nullable BlockInfo served, Reader<T> reader, List<String> failures)
-            throws IOException {
+            ObjectStore archive, List<BlockInfo> files, Reader<T> reader, List<String> failures) throws IOException {
         ArchivedBlocks archived = new ArchivedBlocks(archive);
         List<T> found = new ArrayList<>();
-        for (BlockInfo file : served == null ? listed(archived, hash) : List.of(served)) {
-            Optional<T> read = archived.versions(hash, TIMEOUT).isEmpty()
+        for (BlockInfo file : files) {
+            Optional<T> read = archived.versions(file.hash(), TIMEOUT).isEmpty()
                     ? Optional.empty()
                     : first(List.of(archived.source(file, TIMEOUT)), file, reader, failures);
             if (read.isEmpty()) {
@@ -80,6 +90,26 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
             found.add(read.get());
         }
         return found.stream().distinct().toList();
+    }
+
+    /** A file that the log does not name may be a tip that a recovery took out of it, unless it was only staged for a rewind. */
+    private static List<BlockInfo> candidates(ObjectStore archive, Hash hash, boolean logWasRead) throws IOException {
+        ArchivedBlocks archived = new ArchivedBlocks(archive);
+        List<BlockInfo> candidates = new ArrayList<>();
+        BlockInfo staged = null;
+        for (BlockInfo file : listed(archived, hash)) {
+            if (logWasRead && archived.isOnlyStaged(file, TIMEOUT)) {
+                staged = file;
+            } else {
+                candidates.add(file);
+            }
+        }
+        if (candidates.isEmpty() && staged != null) {
+            throw new IOException(
+                    "block %s was staged for a rewind, and the fleet has no record of serving it. To print it anyway, delete %s from the archive"
+                            .formatted(hash, ArchiveKeys.stagedMark(hash, staged.digest())));
+        }
+        return candidates;
     }
 
     /** The files of a block that no log names, as far as their keys describe them. Of a file and its spare, the shorter is cut. */

@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.ArchivedRewinds;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
@@ -41,12 +44,26 @@ public final class BlockExport {
 
     private final BlockCopies copies;
     private final Chain known;
+
+    /** The blocks that a rewind in progress abandons. From its cut until it has logged them again, only its plan names them. */
+    private final Map<Hash, BlockInfo> givenUp = new HashMap<>();
+
     private @Nullable ArchivedLog log;
 
     private BlockExport(BlockCopies copies, Chain known) {
         this.copies = copies;
         this.known = known;
         log = copies.archive() == null ? null : new ArchivedLog(copies.archive(), known);
+        if (copies.archive() != null && known.rewind() != null) {
+            try {
+                new ArchivedRewinds(copies.archive())
+                        .get(known.rewind().plan())
+                        .abandoned()
+                        .forEach(block -> givenUp.put(block.hash(), block));
+            } catch (IOException e) {
+                goOnWithoutLog(e);
+            }
+        }
     }
 
     /** For a caller that has no chain. */
@@ -89,7 +106,7 @@ public final class BlockExport {
     /** Without a digest, the file's own checksums vouch for it, since they are bound to the block's hash. */
     public Block block(Wanted wanted) throws IOException {
         Hash hash = wanted.hash();
-        return copies.read(hash, wanted.served(), (file, size) -> {
+        return copies.read(hash, wanted.served(), hasLog(), (file, size) -> {
             byte[] whole = new byte[Math.toIntExact(size)];
             file.read(0, whole);
             ByteSource copy = (position, into) -> ByteBuffer.wrap(whole).get((int) position, into);
@@ -175,11 +192,16 @@ public final class BlockExport {
     }
 
     private Wanted wanted(Hash hash, @Nullable Settled entry) {
-        return new Wanted(hash, entry == null ? known.known(hash) : entry.block());
+        return new Wanted(hash, entry == null ? givenUp.getOrDefault(hash, known.known(hash)) : entry.block());
+    }
+
+    private boolean hasLog() {
+        return log != null && known.tip() != null;
     }
 
     private BlockHeader header(Wanted block) throws IOException {
-        return copies.read(block.hash(), block.served(), (file, size) -> BlockFile.header(file, size, block.hash()));
+        return copies.read(
+                block.hash(), block.served(), hasLog(), (file, size) -> BlockFile.header(file, size, block.hash()));
     }
 
     /** The parent of the first block. While that is unknown, a walk down the parents can end only in the log, or fail. */

@@ -14,12 +14,22 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.LogCut;
+import tipfleet.protocol.chain.Rewind;
+import tipfleet.protocol.chain.RewindPlan;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ArchivedRewinds;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -121,6 +131,60 @@ class BlockExportTest {
     }
 
     @Test
+    void aBlockThatWasStagedForARewindIsPrintedOnlyOnceItHasBeenServed() throws IOException {
+        Archive archive = archiveWith(first, tip);
+        stage(archive, second);
+
+        BlockExport before = BlockExport.from(null, archive, served(first, abandoned));
+        assertThatThrownBy(() -> before.block(second.hash())).hasMessageContaining("no record of serving it");
+        assertThatThrownBy(() -> before.chain(second.hash())).hasMessageContaining("no record of serving it");
+        assertThat(BlockExport.from(null, archive, served(first, second, tip)).block(second.hash()))
+                .isEqualTo(second);
+    }
+
+    @Test
+    void stagingHidesNoTipThatTheLogHasLost() throws IOException {
+        Archive archive = archiveWith(first, abandoned);
+        BlockExport export = BlockExport.from(null, archive, served(first));
+        stage(archive, abandoned);
+        assertThat(export.block(abandoned.hash()))
+                .as("archived before it was staged")
+                .isEqualTo(abandoned);
+
+        stage(archive, second);
+        assertThat(BlockExport.from(null, archive).block(second.hash()))
+                .as("with no record")
+                .isEqualTo(second);
+
+        RetiredBlocks retired = new RetiredBlocks(StoreFolder.in(fleet.resolve("replica-0")), archive);
+        retired.keep(second.hash());
+        while (retired.bytes() > 0) {
+            retired.archiveOne();
+        }
+        assertThat(export.block(second.hash())).as("handed over by a replica").isEqualTo(second);
+    }
+
+    @Test
+    void aTipThatCameByOneRewindIsPrintedInTheMiddleOfTheNext() throws IOException {
+        Archive archive = archiveWith(first);
+        stage(archive, second);
+        stage(archive, tip);
+        BlockInfo end = stage(archive, abandoned);
+        Chain chain = served(first, second, tip).apply(new ChainEvent.LevelRaised(FeatureLevel.ONE));
+        List<Settled> kept = chain.recentSettled().subList(0, 1);
+        List<Settled> removed = chain.recentSettled().subList(1, 2);
+        Hash plan = new ArchivedRewinds(archive).put(RewindPlan.of(chain, removed, List.of(end)));
+        Rewind rewind =
+                new Rewind(kept.getFirst().block(), end, Finality.NONE, plan, 2, LogCut.of(chain, kept, removed));
+
+        BlockExport export = BlockExport.from(
+                null, archive, chain.apply(new ChainEvent.Frozen(rewind)).inGeneration(2));
+
+        assertThat(export.block(second.hash())).isEqualTo(second);
+        assertThat(export.block(tip.hash())).isEqualTo(tip);
+    }
+
+    @Test
     void theMarkOfAnExportedChainIsReadBackAndIsNoPartOfTheBlock() throws Exception {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         BlockJson.write(first, 12, out);
@@ -162,6 +226,10 @@ class BlockExportTest {
             Files.delete(fleet.resolve("upload"));
         }
         return archive;
+    }
+
+    private static BlockInfo stage(Archive archive, Block block) throws IOException {
+        return new ArchivedBlocks(archive).stage(EncodedBlock.of(block), Archives.TIMEOUT);
     }
 
     /** All but the last are settled. */
