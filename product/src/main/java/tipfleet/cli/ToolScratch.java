@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,10 +35,17 @@ record ToolScratch(Path folder, FileChannel lock) implements AutoCloseable {
         return new ToolScratch(folder, lock);
     }
 
+    /** After a signal, other threads go on making and deleting files here until the folder itself is gone. */
     @Override
     public void close() throws IOException {
         try (lock) {
-            Folders.delete(folder);
+            while (Files.exists(folder)) {
+                try {
+                    Folders.delete(folder);
+                } catch (NoSuchFileException | DirectoryNotEmptyException e) {
+                    LOG.debug("{} changed while it was being deleted: {}", folder, e.toString());
+                }
+            }
         }
     }
 
