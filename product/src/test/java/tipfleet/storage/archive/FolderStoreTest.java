@@ -116,6 +116,14 @@ class FolderStoreTest extends ObjectStoreContract {
         }
 
         assertThat(draft).doesNotExist();
+
+        Files.setLastModifiedTime(
+                Files.createFile(draft), FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+        for (int write = 0; write < 256; write++) {
+            store.put("later-" + write, DIGITS, TIMEOUT);
+        }
+
+        assertThat(draft).as("with no restart").doesNotExist();
     }
 
     @Test
