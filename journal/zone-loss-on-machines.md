@@ -98,7 +98,7 @@ Retries then doubled the work, since the standard client asks again after 250 ms
 ## The fourth run: the first guess was right
 
 A trial build of `f3a4900f` counted each refusal's cause, and three replicas in four had 160 turns at the archive in place of 32. It also put merges off on busy replicas, and
-let returning ones ask the archive first. It had no trained cache, and its peak was worse than the third run's. None of these changes is in the product.
+let returning ones ask the archive first. It had no trained cache, and its peak was worse than the third run's.
 
 Over the minute of the loss, the seven survivors with 32 turns failed about 149,000 searches for want of one, and the 23 with 160 about 7,000. Silent owners did not show among the causes.
 The seven had only half of their turns nearly throughout, since a replica yields those to its upkeep. One client failed 1.6% of its requests in the 10 s of the loss, and 0.06 to 7% in each 5 s afterwards.
@@ -116,4 +116,7 @@ That limit protects sealing from queries at a slow archive, so it cannot simply 
 | In the overloads, 68 attempts of the third run waited just over 2 s for a refusal, which breaks P3. The second run had such waits too | Nothing. Some came at several gateways in the same instant, so a client's host may be the cause |
 | At the peak, idle time ranges from 3 to 38% between hosts, and calls for hashes from 250 to 510 a second | Nothing |
 
-A run at full size would only repeat these. The four runs took 185 core-hours.
+The product now gives queries as many turns as the archive has lately finished in 0.4 s, from 32 to 256, so a stalled archive still leaves room for sealing. It also puts merges off on busy replicas, and
+earns that delay back only by quiet time. Neither change has been measured under load.
+
+The run with 400 replicas has not been made. The four runs took 185 core-hours.
