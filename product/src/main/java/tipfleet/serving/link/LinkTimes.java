@@ -33,6 +33,18 @@ final class LinkTimes {
     private long roundTripNanos;
     private long slowPingNanos;
 
+    /** When the first and the last of a row of slow pings were answered. */
+    private long firstSlowNanos;
+
+    private long lastSlowNanos;
+
+    /** How long the replica may keep a reply, to share a packet. A ping within that time would only undo the saving. */
+    private long gatheringNanos;
+
+    void setGathering(long nanos) {
+        gatheringNanos = nanos;
+    }
+
     /** The shortest that a ping has taken, or 0 if none has been timed. */
     long roundTripNanos() {
         return roundTripNanos;
@@ -50,16 +62,30 @@ final class LinkTimes {
 
     /** The least that a new call would wait to be read, as far as is known. */
     long delayNanos(long nowNanos) {
+        return Math.max(owedNanos(nowNanos), slowPingNanos);
+    }
+
+    private long owedNanos(long nowNanos) {
         long backlogNanos = unread.isEmpty() ? 0 : nowNanos - unread.element().sentNanos();
-        return Math.max(Math.max(silenceNanos(nowNanos), backlogNanos), slowPingNanos);
+        return Math.max(silenceNanos(nowNanos), backlogNanos);
     }
 
     boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
-        return nowNanos - heardNanos > (waitsElsewhere ? ELSEWHERE_NANOS : PROBE_NANOS);
+        return nowNanos - heardNanos > (waitsElsewhere ? ELSEWHERE_NANOS : PROBE_NANOS + gatheringNanos);
     }
 
     boolean needsPing(long nowNanos, long everyNanos) {
-        return delayNanos(nowNanos) > PROBE_NANOS || nowNanos - pingedNanos > everyNanos;
+        return owedNanos(nowNanos) > PROBE_NANOS + gatheringNanos
+                || mayHaveRecovered(nowNanos)
+                || nowNanos - pingedNanos > everyNanos;
+    }
+
+    /**
+     * A slow ping is repeated with exponential backoff. A full replica is slow on all of its links, which may be over a hundred, and
+     * their pings alone would keep it full.
+     */
+    private boolean mayHaveRecovered(long nowNanos) {
+        return slowPingNanos > 0 && nowNanos - lastSlowNanos >= lastSlowNanos - firstSlowNanos;
     }
 
     /** Returns false if a ping is out already. */
@@ -98,6 +124,8 @@ final class LinkTimes {
             pinging = false;
             reached(pingedId);
             long tookNanos = heardNanos - pingedNanos;
+            firstSlowNanos = slowPingNanos == 0 ? heardNanos : firstSlowNanos;
+            lastSlowNanos = heardNanos;
             slowPingNanos = tookNanos > SLOW_PING_NANOS ? tookNanos : 0;
             roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos);
         }

@@ -458,6 +458,7 @@ public final class ReplicaLink implements AutoCloseable {
 
         private void told(ReplicaStatus said, boolean asked) {
             status = said;
+            times.setGathering(said.ticks() * LinkPacer.TICK_NANOS);
             if (asked) {
                 times.endPing();
             }
