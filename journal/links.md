@@ -52,6 +52,10 @@ and make every new route a change to the link.
 own fate. On one ordered connection all of that is one number: how long the replica has owed a reply and sent nothing. A late call
 provokes a ping, so a replica that is only working is never silent for long, and a request that the network has lost holds its ping back too.
 
+A ping that took over 25 ms was at first repeated at once. With 400 replicas and 48 gateways of four loops, a replica has about 128 links. At 30 ms
+a ping, they would send it 4,000 a second, more than a small host can answer, so it would stay slow. Repeats now back off to one a second, and a gateway does not ping
+while the replica may be gathering answers. In return, a replica that was slow for long is second choice for up to a second more. These figures are computed, not measured.
+
 ## Streams
 
 The old gateway relayed a replica's event stream byte for byte, which no poll can prove. A stream is now a series of ordinary queries,
