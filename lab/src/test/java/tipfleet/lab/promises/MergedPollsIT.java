@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.coordinator.node.HollowFront;
@@ -35,7 +37,12 @@ class MergedPollsIT {
         try (var fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 1, "--ledger", "none");
                 var open = new Resources()) {
             addGateways(fleet, open);
+            Future<?> load = fronts.getFirst()
+                    .loop
+                    .scheduleWithFixedDelay(
+                            () -> fronts.forEach(front -> front.request(_ -> {})), 0, 1, TimeUnit.SECONDS);
             awaitMetric(fleet, "merged_fronts", fronts.size() + 1);
+            load.cancel(false);
             Block tip = ledger.first(0);
             for (int moves = 0; moves < 20; moves++) {
                 tip = moves == 0 ? tip : ledger.after(tip);

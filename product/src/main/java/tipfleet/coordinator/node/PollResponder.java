@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.poll.Mergers;
+import tipfleet.protocol.poll.MergerCount;
 import tipfleet.protocol.poll.Poll;
 import tipfleet.protocol.poll.PollPacing;
 import tipfleet.runtime.control.Downlink.ForPoller;
@@ -37,11 +37,13 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
     private final MoveRegister register;
     private final NodeCounters counters;
     private final Map<Link<ForPoller>, Front> fronts = new ConcurrentHashMap<>();
+    private final MergerCount mergers = new MergerCount();
 
-    /** What a front was last told. */
+    /** When a front was last heard, and what it was last told. */
     private static final class Front {
         ForPoller.@Nullable State state;
         int mergers;
+        volatile long heardAt = MonotonicClock.nanos();
     }
 
     PollResponder(CoordinatorHost host, MoveRegister register, NodeCounters counters) {
@@ -68,6 +70,7 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
         counters.polls.increment();
         counters.pollSpacingNanos.setRelease(spacing);
         Front front = Objects.requireNonNull(fronts.get(link));
+        front.heardAt = now;
         var receipt = new ForPoller.Receipt(poll.number(), now);
         var state = new ForPoller.State(host.pollAnswer(), host.isLeading(), spacing, CLOCK);
         ForPoller.Reply reply = state.equals(front.state)
@@ -88,7 +91,9 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
 
     /** One thread calls it now and then. */
     void announceMergers() {
-        int needed = Mergers.neededBy(fronts.size());
+        long[] heardAt =
+                fronts.values().stream().mapToLong(front -> front.heardAt).toArray();
+        int needed = mergers.update(heardAt, MonotonicClock.nanos());
         fronts.forEach((link, front) -> {
             if (front.mergers != needed) {
                 front.mergers = needed;
