@@ -76,6 +76,7 @@ final class Fetcher {
 
     private final Set<BlockInfo> onceLeftToArchive = new HashSet<>();
 
+    private final ArchiveFirst archiveFirst;
     private long pausedUntilNanos;
     private @Nullable String trouble;
 
@@ -86,6 +87,7 @@ final class Fetcher {
         this.threads = threads;
         this.clock = clock;
         roomMaker = new RoomMaker(store, threads, clock);
+        archiveFirst = new ArchiveFirst(this::fromArchiveAlone, clock);
         pausedUntilNanos = clock.getAsLong();
     }
 
@@ -102,9 +104,12 @@ final class Fetcher {
                 .filter(download -> !chosen.contains(download.block()))
                 .forEach(this::cancel);
         onceLeftToArchive.retainAll(chosen);
+        archiveFirst.want(chosen.stream().filter(live.negate()).toList());
         for (BlockInfo block : chosen) {
             boolean underWay = running.containsKey(block.hash()) || leftToArchive.contains(block);
             if (underWay || clock.getAsLong() - pausedUntilNanos < 0 || !(live.test(block) || hasTurnForOld())) {
+                continue;
+            } else if (!live.test(block) && archiveFirst.takes(block)) {
                 continue;
             }
             try {
@@ -142,11 +147,7 @@ final class Fetcher {
         } else if (!running.containsKey(block.hash())) {
             leftToArchive.add(block);
         }
-        StagedFile file = spare;
-        CompletableFuture<Void> stored = threads.withArchive(() -> {
-            stalls.await();
-            store.addFromArchive(block, file);
-        });
+        CompletableFuture<Void> stored = addFromArchive(block, spare);
         stored.whenComplete((_, _) -> leftToArchive.remove(block));
         return stored;
     }
@@ -165,6 +166,18 @@ final class Fetcher {
 
     static String describe(BlockInfo block, Throwable cause) {
         return "cannot store block " + block + ": " + cause.getMessage();
+    }
+
+    private @Nullable CompletableFuture<Void> fromArchiveAlone(BlockInfo block) {
+        StagedFile file = tryStage(block);
+        return file == null ? null : addFromArchive(block, file);
+    }
+
+    private CompletableFuture<Void> addFromArchive(BlockInfo block, StagedFile file) {
+        return threads.withArchive(() -> {
+            stalls.await();
+            store.addFromArchive(block, file);
+        });
     }
 
     private boolean hasRun(Download download, Duration time) {

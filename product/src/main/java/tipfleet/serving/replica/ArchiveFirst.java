@@ -1,0 +1,76 @@
+package tipfleet.serving.replica;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import tipfleet.protocol.chain.BlockInfo;
+
+/**
+ * Asks the archive before the peers while a replica is far behind, since those have no time to spare when a zone returns. They get the blocks
+ * that it fails to supply, and all blocks while it is slow. The importer's thread owns it.
+ */
+final class ArchiveFirst {
+    private static final long MOST_BYTES_FROM_PEERS = 100_000_000;
+    private static final int AT_ONCE = 4;
+
+    /** A download is slow below 5 MB/s. Four such would barely gain on a ledger that grows by 12.5 MB/s. */
+    private static final long MOST_NANOS_A_BYTE = 200;
+
+    private static final Duration PAUSE_WHEN_SLOW = Duration.ofSeconds(30);
+
+    private final ArchiveFetcher.Source archive;
+    private final LongSupplier clock;
+    private final Set<BlockInfo> asked = new HashSet<>();
+    private final Map<BlockInfo, Long> dueNanos = new HashMap<>();
+    private long pausedUntilNanos;
+    private boolean farBehind;
+
+    ArchiveFirst(ArchiveFetcher.Source archive, LongSupplier clock) {
+        this.archive = archive;
+        this.clock = clock;
+        pausedUntilNanos = clock.getAsLong();
+    }
+
+    /** Takes the old blocks that are missing. */
+    void want(List<BlockInfo> old) {
+        asked.retainAll(old);
+        farBehind = old.stream().mapToLong(BlockInfo::sizeBytes).sum() > MOST_BYTES_FROM_PEERS;
+    }
+
+    /** Whether this block is left to the archive for now. Starts its download if its turn has come. */
+    boolean takes(BlockInfo block) {
+        pauseIfSlow();
+        if (clock.getAsLong() - pausedUntilNanos < 0) {
+            return false;
+        } else if (dueNanos.containsKey(block)) {
+            return true;
+        }
+        return farBehind && !asked.contains(block) && (dueNanos.size() >= AT_ONCE || start(block));
+    }
+
+    private boolean start(BlockInfo block) {
+        CompletableFuture<Void> stored = archive.fetch(block);
+        if (stored == null) {
+            return false;
+        }
+        asked.add(block);
+        dueNanos.put(block, clock.getAsLong() + block.sizeBytes() * MOST_NANOS_A_BYTE);
+        stored.whenComplete((_, _) -> {
+            pauseIfSlow();
+            dueNanos.remove(block);
+        });
+        return true;
+    }
+
+    private void pauseIfSlow() {
+        long now = clock.getAsLong();
+        if (dueNanos.values().stream().anyMatch(due -> now - due > 0)) {
+            pausedUntilNanos = now + PAUSE_WHEN_SLOW.toNanos();
+        }
+    }
+}
