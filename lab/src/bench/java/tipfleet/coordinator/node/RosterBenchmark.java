@@ -14,16 +14,13 @@ import tipfleet.protocol.roster.RosterEntry;
 
 /**
  * Counts what five real coordinator nodes send to hollow replicas in three zones: when all join, on a fast ledger with stalls, and when a third
- * and then 60% fall silent with the leader, and return. The counts are for one replica, so they must not grow with the fleet.
+ * and then 60% fall silent with the leader, and return, and when 60% restart. The counts are for one replica, so they must not grow with the fleet.
  *
  * <p>Arguments: an empty folder, and the number of replicas.
  */
 public final class RosterBenchmark {
     /** A thread's replicas are in one zone, and in one fifth of the fleet. */
     private static final int THREADS = 15;
-
-    /** This one process reads every newcomer's whole roster, and must renew their leases meanwhile. */
-    private static final int JOINING_TOGETHER = 32 * Runtime.getRuntime().availableProcessors();
 
     private final HollowFleet fleet;
     private final Random random = new Random(1);
@@ -44,16 +41,17 @@ public final class RosterBenchmark {
         fleet.addReplicas(2);
         fleet.advance();
         long startNanos = System.nanoTime();
-        while (fleet.replicas.size() < replicas) {
-            fleet.addReplicas(Math.min(JOINING_TOGETHER, replicas - fleet.replicas.size()));
-            awaitRosters();
-        }
+        fleet.addReplicas(replicas - 2);
         report("all join", startNanos);
         startNanos = System.nanoTime();
         publishWithStalls(80);
         report("80 fast blocks", startNanos);
         loseAndReturn("a third", number -> number % 3 == 0);
         loseAndReturn("60%", number -> number % 5 < 3);
+        startNanos = System.nanoTime();
+        fleet.restart(number -> number % 5 < 3);
+        fleet.advance();
+        report("60% restart", startNanos);
     }
 
     private void publishWithStalls(int blocks) throws InterruptedException {

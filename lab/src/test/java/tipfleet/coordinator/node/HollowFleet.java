@@ -196,12 +196,20 @@ final class HollowFleet implements AutoCloseable {
     }
 
     void addReplicas(int count) {
-
         for (int added = 0; added < count; added++) {
-            int number = replicas.size();
-            replicas.add(new HollowReplica(
-                    "replica-" + number, networkOf(number), loopOf(number), seats, gaps::recordValue));
+            replicas.add(startReplica(replicas.size()));
         }
+    }
+
+    void restart(IntPredicate numbers) {
+        IntStream.range(0, replicas.size()).filter(numbers).forEach(number -> {
+            replicas.get(number).close();
+            replicas.set(number, startReplica(number));
+        });
+    }
+
+    private HollowReplica startReplica(int number) {
+        return new HollowReplica("replica-" + number, networkOf(number), loopOf(number), seats, gaps::recordValue);
     }
 
     /** Hollow nodes are dealt among the zones, and among the threads, by their numbers. */
