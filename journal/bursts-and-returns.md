@@ -47,3 +47,8 @@ A list of names was rejected: each renamed host would be an alarm until somebody
 
 In one run, two replicas shared four busy cores with the other nodes. A lone provisional block was served 1.64, 1.77 and 1.79 s after its 202. The fleet served 2,600 rivals at one height, took a wiped
 replica back, and then grew and sealed as usual. Such rivals stay unsealed until final blocks follow them, since a segment ends with one.
+
+## Catching up from the archive
+
+A replica that lacks over 100 MB asks the archive before its peers. In [a trial](zone-loss-on-machines.md) with other changes, returning replicas took 6 to 16 s in place of 30.
+That version waited again for each block at an archive that failed slowly. Now one slow download leaves all blocks to the peers for 30 s. This version has not been timed.

@@ -72,3 +72,8 @@ Merging now begins at 65 fronts, and not 33. That is by calculation: a one-core 
 on four full cores, and 106 ms in the loss. The threads alone were 20 to 27 ms late, so the goal of 5 ms needs a larger machine to judge.
 
 On 32 idle cores, at `d7d2ca95` and real rates, three runs with 100 gateways had a p99 of 6.0 to 6.8 ms (on a noisy host), 3.4 and 3.7. Three with 400 replicas had 4.8 to 6.1 ms. No request was refused. Those runs ended before the zone's loss.
+
+## Links of dead gateways
+
+A node counted its open links, and a silent one stays open for 105 s. By that code, replacing 16 of 48 gateways gave 69 fronts with the nodes' own, and began merging just as a zone returned.
+Quicker pings would cost every replica packets, and a higher threshold only moves the edge. Now only fronts heard in the last 3 s can start merging.

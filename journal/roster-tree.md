@@ -33,6 +33,9 @@ The later run of 1,000 had a heap of 14 GB, joined 128 at a time, and did not fi
 At first a child got the whole roster from each new parent. It now says which version it has.
 
 With the tree, 1,000 hollow replicas in one process failed to finish joining in four runs, where they had taken 49 s. The leader's pacing had also paced that process. Now its collector fell behind, all replicas fell silent together, and their
-return began the next storm. I blamed the whole rosters and then the shared threads, and neither change cured it. A profile showed that two fifths of the garbage came from choosing a merger, which made a random generator for each comparison of a sort. That is mended, but the run has not been repeated.
+return began the next storm. I blamed the whole rosters and then the shared threads, and neither change cured it. A profile showed that two fifths of the garbage came from choosing a merger, which made a random generator for each comparison of a sort. That is mended.
+
+In the one run since, 1,000 joined in 28 s, 128 at a time. The process then filled its heap of 6 GB, and did not finish the fast blocks. Half of its profile was encoding and decoding, but what held the memory is unknown.
+In one run of 400, all joined at once in 6.5 s. Every roster was right within 1.9 s of each silence and return, and 3.1 s after 60% restarted.
 
 Each gateway still gets every change from every node. A gateway must hear of a lost zone at once, and there are a tenth as many.
