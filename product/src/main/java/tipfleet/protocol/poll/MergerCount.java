@@ -12,7 +12,7 @@ public final class MergerCount {
 
     private int count;
 
-    /** @param heardAt for each open link, when it was opened or last brought a poll */
+    /** Takes, for each open link, when it was opened or last brought a poll. Returns the new count. */
     public int update(long[] heardAt, long now) {
         count = Mergers.neededBy((int) Arrays.stream(heardAt)
                 .filter(at -> count > 0 || now - at < LATELY)
