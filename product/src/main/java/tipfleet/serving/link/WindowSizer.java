@@ -17,7 +17,11 @@ final class WindowSizer {
     /** All windows together hold this much work. It covers a gateway's longest pause between packets, three times over. */
     static final long WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    static final int SMALLEST = 4;
+    /** Room for a few calls that come together by chance, on a link whose part of the work is less. */
+    private static final int BURST = 4;
+
+    /** The bursts of all links together hold no more work than this, or one call each. With more, the last to be read would take the replica for dead. */
+    private static final long BURSTS_NANOS = ReplicaLink.DEAD_SILENCE_NANOS;
 
     /** The past counts half after each such stretch, unless that would leave too few calls to judge by. */
     private static final long MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -89,8 +93,8 @@ final class WindowSizer {
             }
             double part = Math.max(ownCalls / calls, 1.0 / accounts.size());
             double perNano = calls / busyNanos;
-            return new LinkWindow(
-                    settled, Math.max(SMALLEST, (int) (part * perNano * WORK_NANOS)), (int) (perNano * 1e9));
+            int burst = Math.clamp((long) (part * perNano * BURSTS_NANOS), 1, BURST);
+            return new LinkWindow(settled, Math.max(burst, (int) (part * perNano * WORK_NANOS)), (int) (perNano * 1e9));
         }
 
         /** All its calls must have been settled. */

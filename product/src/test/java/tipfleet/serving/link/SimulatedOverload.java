@@ -39,10 +39,15 @@ final class SimulatedOverload {
     private int nowMillis;
 
     SimulatedOverload(long seed) {
+        this(seed, 1, 9);
+    }
+
+    /** Each of a gateway's event loops has links of its own, and counts as a gateway here. */
+    SimulatedOverload(long seed, int fewestGateways, int gatewaysBound) {
         random = new SplittableRandom(seed);
         replicas = Stream.generate(Replica::new).limit(random.nextInt(5, 9)).toList();
         gateways = Stream.generate(() -> replicas.stream().map(Link::new).toList())
-                .limit(random.nextInt(1, 9))
+                .limit(random.nextInt(fewestGateways, gatewaysBound))
                 .toList();
     }
 

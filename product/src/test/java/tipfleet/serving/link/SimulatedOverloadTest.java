@@ -50,6 +50,24 @@ class SimulatedOverloadTest {
         assertNormal(later);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void coldReplicasWithTheLinksOfALargeFleetGetOnlyWhatTheyCanAnswer(long seed) {
+        var fleet = new SimulatedOverload(seed, 64, 65);
+        double usual = 0.6 * fleet.capacity();
+
+        fleet.replicas.forEach(replica -> replica.speed /= 3);
+        double cold = fleet.capacity();
+        List<Request> meanwhile = fleet.run(15, 3 * cold);
+        fleet.replicas.forEach(replica -> replica.speed *= 3);
+        fleet.run(5, usual);
+        List<Request> later = fleet.run(3, usual);
+        fleet.run(2, 0);
+
+        assertCopes(meanwhile, 15 * cold);
+        assertNormal(later);
+    }
+
     private static void assertCopes(List<Request> requests, double capacitySeconds) {
         int timelyWork = requests.stream()
                 .filter(request -> request.answered && request.waitMillis <= 1000)
