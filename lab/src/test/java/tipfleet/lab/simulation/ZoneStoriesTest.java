@@ -67,6 +67,26 @@ class ZoneStoriesTest {
         assertThat(trial.replicas()).allMatch(ReplicaHost::isReady);
     }
 
+    @Test
+    void aZoneThatIsLateOnlyUnderItsQueriesServesForOverAThirdOfTheTime() {
+        ZoneTrial trial = start(9);
+        Runnable cure = trial.slowDown(1_000, 1_000);
+        trial.world.publish(5);
+        cure.run();
+        trial.world.publish(8);
+
+        int served = 0;
+        for (int block = 0; block < BLOCKS; block++) {
+            boolean serves = trial.replicas().stream().allMatch(ReplicaHost::isReady);
+            served += serves ? 1 : 0;
+            Runnable relieve = trial.slowDown(serves ? 1_200 : 0, serves ? 1_200 : 0);
+            trial.world.publish(1);
+            relieve.run();
+        }
+
+        assertThat(served).isGreaterThan(BLOCKS / 3);
+    }
+
     private static double meanLagMillis(int replicas, Consumer<ZoneTrial> fault) {
         ZoneTrial trial = start(replicas);
         fault.accept(trial);

@@ -21,9 +21,14 @@ final class Probation {
     private long lateAt = Timing.LONG_AGO;
     private long returnedAt = Timing.LONG_AGO;
     private long lacksTipSince = Timing.NEVER;
+    private long benchedAt = Timing.LONG_AGO;
+
+    /** It has passed a whole trial, and has since been late only while it had queries. Its zone's others need it back soon. */
+    private boolean onlyBusy;
 
     void benched(long now) {
         benchingsInARow = now - returnedAt <= ONE_BLOCK ? benchingsInARow + 1 : 1;
+        benchedAt = now;
         lateAt = now;
         lacksTipSince = Timing.NEVER;
     }
@@ -32,6 +37,7 @@ final class Probation {
     void observe(boolean holdsTip, long grace, long now) {
         if (now - lacksTipSince > grace) {
             lateAt = now;
+            onlyBusy &= now - benchedAt < ONE_BLOCK / 2;
         }
         lacksTipSince = holdsTip ? Timing.NEVER : Math.min(lacksTipSince, now);
     }
@@ -42,7 +48,7 @@ final class Probation {
     }
 
     boolean isOverInASlowZone(long now) {
-        return now - lateAt >= TRIAL_IN_A_SLOW_ZONE;
+        return onlyBusy ? now - benchedAt >= ONE_BLOCK : now - lateAt >= TRIAL_IN_A_SLOW_ZONE;
     }
 
     boolean isOver(long now) {
@@ -51,5 +57,6 @@ final class Probation {
 
     void returned(long now) {
         returnedAt = now;
+        onlyBusy |= isOverInASlowZone(now);
     }
 }
