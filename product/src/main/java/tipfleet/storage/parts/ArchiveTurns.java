@@ -43,7 +43,7 @@ public final class ArchiveTurns {
         this(yielding, System::nanoTime);
     }
 
-    ArchiveTurns(BooleanSupplier yielding, LongSupplier clock) {
+    public ArchiveTurns(BooleanSupplier yielding, LongSupplier clock) {
         this.yielding = yielding;
         this.clock = clock;
         countedNanos = clock.getAsLong();

@@ -71,7 +71,7 @@ public final class RemoteSearch {
         this.catalogs = catalogs;
         this.timing = timing;
         this.outgrown = outgrown;
-        searchTurns = new ArchiveTurns(repairing);
+        searchTurns = new ArchiveTurns(repairing, timing.clock());
         this.local = local;
         this.archived = archived;
         this.peers = peers;

@@ -94,7 +94,7 @@ public final class BlockStore implements AutoCloseable {
                 settings.budgetBytes(), () -> folder.root().toFile().getUsableSpace() - settings.reserveBytes());
         sealedFile = new SealedFile(folder.sealed(), indexes);
         HistoryPressure pressure = new HistoryPressure(timing);
-        ArchiveTurns readTurns = new ArchiveTurns(pressure::isBehind);
+        ArchiveTurns readTurns = new ArchiveTurns(pressure::isBehind, timing.clock());
 
         hosts = new HostedBlocks(peers);
 

@@ -16,7 +16,7 @@ class HistoryLimitTest {
     private final HistoryLimit limit = new HistoryLimit(() -> full, now);
 
     @ParameterizedTest
-    @ValueSource(ints = {150, 500, 2000})
+    @ValueSource(ints = {150, 300, 500, 2000})
     void fullMachineKeepsItsRateAndEndsCallsBeforeClientsAskAgain(int capacity) {
         run(2, capacity, 60 * MILLISECOND);
 
@@ -26,15 +26,33 @@ class HistoryLimitTest {
         assertThat(took.getMax()).isLessThan(250 * MILLISECOND);
     }
 
+    /** The price of the floor, which the next test needs: these calls end after their clients have asked again. */
+    @Test
+    void verySlowMachineKeepsItsRateAndQueuesOnlyTheFloor() {
+        run(2, 50, 60 * MILLISECOND);
+
+        LongSummaryStatistics took = run(10, 50, 60 * MILLISECOND);
+
+        assertThat(took.getCount()).isEqualTo(500);
+        assertThat(took.getMax()).isEqualTo(640 * MILLISECOND);
+    }
+
+    @Test
+    void fullMachineWhoseCallsAreSlowAtAnyLimitIsNotChoked() {
+        run(600, 100_000, 200 * MILLISECOND);
+
+        assertThat(run(10, 100_000, 200 * MILLISECOND).getCount()).isGreaterThanOrEqualTo(1600);
+    }
+
     @Test
     void slowArchiveLimitsNothingOnceTheMachineHasTimeToSpare() {
         run(5, 100, 60 * MILLISECOND);
-        assertThat(limit.calls()).isEqualTo(HistoryLimit.LEAST);
+        assertThat(limit.calls()).isEqualTo(32);
 
         full = false;
         run(10, 100_000, 500 * MILLISECOND);
 
-        assertThat(limit.calls()).isEqualTo(HistoryLimit.MOST);
+        assertThat(limit.calls()).isEqualTo(1000);
     }
 
     private LongSummaryStatistics run(int seconds, int capacity, long archiveNanos) {

@@ -150,6 +150,8 @@ class SealingFirstTest {
     private static long readsAtOnce(StoreFleet fleet, Function<Snapshot, Object> query) throws IOException {
         BlockStore store = fleet.stores.get(ID);
         long before = store.counters().archiveReads.sum();
+        // Recent reads earn more turns. They are forgotten by the fleet's clock, and not by this machine's.
+        fleet.sleep(Duration.ofSeconds(10));
         fleet.bucket.setDelay(Duration.ofMinutes(1));
         long deadlineNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
         try (Snapshot snapshot = store.pin(fleet.chain.getLast().hash())) {
