@@ -7,6 +7,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.store.BlockStore;
@@ -23,6 +24,9 @@ final class SettleLoop implements AutoCloseable {
 
     /** A smaller file counts as this much, so that the thread wakes about 30 times a second at most, unless the day is too short. */
     private static final long LEAST_SCRUBBED_BYTES = 64_000;
+
+    /** A machine that is always busy is still checked in the end. */
+    private static final int BUSY_SCRUB_SLOWDOWN = 10;
 
     private final BlockStore store;
     private final Runnable onProgress;
@@ -114,8 +118,9 @@ final class SettleLoop implements AutoCloseable {
     private void scrubIfDue() {
         try {
             if (trouble == null && System.nanoTime() - nextScrubNanos > 0) {
+                int slowdown = Headroom.isBusy() ? BUSY_SCRUB_SLOWDOWN : 1;
                 nextScrubNanos = System.nanoTime()
-                        + scrubRestNanos(store.scrub(), store.usage().usedBytes());
+                        + scrubRestNanos(slowdown * store.scrub(), store.usage().usedBytes());
             }
         } catch (IOException e) {
             trouble = "cannot check stored blocks: " + e.getMessage();

@@ -76,7 +76,7 @@ final class UpkeepThreads implements AutoCloseable {
 
         Worker(Upkeep.Task task) {
             this.task = task;
-            thread = LowPriority.threads(task.name(), Priorities.MERGE_NICE).newThread(this::run);
+            thread = LowPriority.threads(task.name(), Priorities.niceOf(task)).newThread(this::run);
         }
 
         private void run() {

@@ -27,6 +27,12 @@ public final class SegmentSealer {
     /** A full-size segment takes 1 to 3 s of a core, and the next is complete a minute later. */
     private static final double CORE_SHARE = 0.25;
 
+    /** Sealing has the priority of queries, so only its pace leaves a busy core to them. */
+    private static final double BUSY_CORE_SHARE = 0.1;
+
+    /** A cut that lasts longer leaves too little of that minute for the parity. */
+    private static final int PATIENCES_BEFORE_HURRYING = 4;
+
     private static final long LONGEST_POLL_NANOS = 2_000_000_000;
 
     private final RunPolicy policy;
@@ -41,6 +47,7 @@ public final class SegmentSealer {
     private final HistoryPressure pressure;
     private final DutyCycle pace;
     private @Nullable SealingJob job;
+    private long plannedNanos;
     private @Nullable Shards shards;
 
     public SegmentSealer(
@@ -88,14 +95,25 @@ public final class SegmentSealer {
                     segment, salted, policy, duties.isShared(), blocks, new ProtectedBlocks(archive), files, pace);
             job = new SealingJob(
                     runs, salted, source, cut -> catalog.with(segment, salted, cut), archived, catalogs, files, timing);
+            plannedNanos = timing.clock().getAsLong();
         }
         // Nobody waits for a replica that is catching up, and it needs its core for blocks.
         boolean urgent = (pressure.sealingOverdue && duties.isActive()) || budget.isFull();
-        pace.setShare(timing.paced() && !urgent ? CORE_SHARE : 1);
+        pace.followShare(() -> urgent ? 1 : usualShare(timing, plannedNanos));
         if (job.build(duties) || (!job.isSealed() && job.await(LONGEST_POLL_NANOS))) {
             return TaskStep.WORKED;
         }
         return job.isSealed() ? TaskStep.IDLE : TaskStep.WAITING;
+    }
+
+    /** The share of a core for a cut that was not urgent when its step began. One step can outlast a whole peak. */
+    static double usualShare(HistoryTiming timing, long plannedNanos) {
+        long tookNanos = timing.clock().getAsLong() - plannedNanos;
+        if (!timing.paced()
+                || tookNanos >= PATIENCES_BEFORE_HURRYING * timing.patience().toNanos()) {
+            return 1;
+        }
+        return timing.busy().getAsBoolean() ? BUSY_CORE_SHARE : CORE_SHARE;
     }
 
     private Shards shards(Catalog catalog) throws IOException {

@@ -36,7 +36,8 @@ record Stripe(List<BlockInfo> blocks) {
     /** Small blocks cost round trips and large ones bandwidth, so blocks are read side by side up to about this size in all. */
     private static final long BYTES_AT_ONCE = 64 << 20;
 
-    private static final int FEWEST_AT_ONCE = 4;
+    /** On a full replica each of a segment's 800 reads queues among those of queries. */
+    private static final int FEWEST_AT_ONCE = 8;
 
     Stripe {
         blocks = List.copyOf(blocks);

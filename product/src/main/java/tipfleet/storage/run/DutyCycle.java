@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * Spreads one thread's long job out, so that it takes only a share of a core. A low priority is not enough: a small
@@ -23,7 +24,7 @@ public final class DutyCycle {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final BooleanSupplier blockArriving;
-    private double share = 1;
+    private DoubleSupplier share = () -> 1;
     private long sliceStartNanos = System.nanoTime();
     private long sliceStartCpuNanos = -1;
 
@@ -36,6 +37,11 @@ public final class DutyCycle {
 
     /** A share of 1 means no pauses. */
     public void setShare(double share) {
+        followShare(() -> share);
+    }
+
+    /** For a share that changes while the job runs. */
+    public void followShare(DoubleSupplier share) {
         this.share = share;
     }
 
@@ -49,8 +55,10 @@ public final class DutyCycle {
             return;
         }
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        if (share < 1 && sliceStartCpuNanos >= 0) {
-            LockSupport.parkNanos((long) (Math.min(cpuNanos - sliceStartCpuNanos, 10 * SLICE_NANOS) / share) - elapsed);
+        double present = share.getAsDouble();
+        if (present < 1 && sliceStartCpuNanos >= 0) {
+            LockSupport.parkNanos(
+                    (long) (Math.min(cpuNanos - sliceStartCpuNanos, 10 * SLICE_NANOS) / present) - elapsed);
             yieldToBlock();
         }
         sliceStartNanos = System.nanoTime();

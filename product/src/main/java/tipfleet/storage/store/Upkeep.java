@@ -21,10 +21,13 @@ import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Gap;
 
 /**
- * A store's background work, apart from settling. Each task should have a thread of its own, at low priority, since each
+ * A store's background work, apart from settling. Each task should have a thread of its own, since each
  * may wait long for the archive or run for seconds. A task that throws can be run again.
  */
 public final class Upkeep {
+    /** The task without which the disk fills and the tip stops. It paces itself, and must not have a low priority. */
+    public static final String SEAL = "seal";
+
     /** One kind of work, a bounded step at a time. */
     public record Task(String name, Stepper stepper) {
         public TaskStep step() throws IOException {
@@ -85,7 +88,7 @@ public final class Upkeep {
 
     public List<Task> tasks() {
         return List.of(
-                new Task("seal", archiver::step),
+                new Task(SEAL, archiver::step),
                 new Task("merge", history::merge),
                 new Task("backfill", history::backfill),
                 new Task("parity", history::addParity),
