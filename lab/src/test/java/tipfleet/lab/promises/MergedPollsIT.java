@@ -43,6 +43,7 @@ class MergedPollsIT {
                             () -> fronts.forEach(front -> front.request(_ -> {})), 0, 1, TimeUnit.SECONDS);
             awaitMetric(fleet, "merged_fronts", fronts.size() + 1);
             load.cancel(false);
+            double warmUpPolls = metric(fleet, "merged_polls_total");
             Block tip = ledger.first(0);
             for (int moves = 0; moves < 20; moves++) {
                 tip = moves == 0 ? tip : ledger.after(tip);
@@ -51,7 +52,7 @@ class MergedPollsIT {
                 assertThat(fleet.query("gateway-0", "/v1/tip").at("/block/hash"))
                         .isEqualTo(tip.hash());
             }
-            awaitMetric(fleet, "merged_polls_total", fronts.size());
+            awaitMetric(fleet, "merged_polls_total", warmUpPolls + fronts.size());
 
             fleet.pause(MERGER);
             assertEachProves(tip);
@@ -91,15 +92,17 @@ class MergedPollsIT {
         }
     }
 
-    private static void awaitMetric(UpFleet fleet, String name, int atLeast) {
+    private static void awaitMetric(UpFleet fleet, String name, double atLeast) {
+        UpFleet.eventually(() -> metric(fleet, name), value -> value >= atLeast);
+    }
+
+    private static double metric(UpFleet fleet, String name) throws Exception {
         String prefix = "tipfleet_replica_" + name + " ";
-        UpFleet.eventually(
-                () -> Http.get(fleet.url(MERGER).resolve("/metrics"))
-                        .text()
-                        .lines()
-                        .filter(line -> line.startsWith(prefix))
-                        .toList(),
-                lines -> lines.stream()
-                        .anyMatch(line -> Double.parseDouble(line.substring(prefix.length())) >= atLeast));
+        return Http.get(fleet.url(MERGER).resolve("/metrics"))
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .sum();
     }
 }
