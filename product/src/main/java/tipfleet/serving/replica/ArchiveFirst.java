@@ -21,6 +21,9 @@ final class ArchiveFirst {
     /** A download is slow below 5 MB/s. Four such would barely gain on a ledger that grows by 12.5 MB/s. */
     private static final long MOST_NANOS_A_BYTE = 200;
 
+    /** A small block's time is all round trips, so it says nothing of the rate. */
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+
     private static final Duration PAUSE_WHEN_SLOW = Duration.ofSeconds(30);
 
     private final ArchiveFetcher.Source archive;
@@ -59,7 +62,8 @@ final class ArchiveFirst {
             return false;
         }
         asked.add(block);
-        dueNanos.put(block, clock.getAsLong() + block.sizeBytes() * MOST_NANOS_A_BYTE);
+        long patienceNanos = Math.max(LEAST_PATIENCE.toNanos(), block.sizeBytes() * MOST_NANOS_A_BYTE);
+        dueNanos.put(block, clock.getAsLong() + patienceNanos);
         stored.whenComplete((_, _) -> {
             pauseIfSlow();
             dueNanos.remove(block);

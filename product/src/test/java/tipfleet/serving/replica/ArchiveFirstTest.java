@@ -99,6 +99,17 @@ class ArchiveFirstTest {
         assertThat(archiveCalls).hasSize(4);
     }
 
+    @Test
+    void aSmallBlockAmongLargeOnesDoesNotMakeTheArchiveLookSlow() {
+        List<BlockInfo> mixed = new ArrayList<>(blocks);
+        mixed.set(0, FetcherTest.block(0));
+        wantOld(mixed);
+        nowNanos += Timing.SECOND / 10;
+        wantOld(mixed);
+
+        assertThat(askedOfPeers).isEmpty();
+    }
+
     private void wantOld(List<BlockInfo> old) {
         fetcher.want(old, _ -> false, _ -> false);
     }
