@@ -56,6 +56,10 @@ public final class ReplicaOptions {
             description = "How long to keep answering after SIGTERM, unready, so that balancers can move away.")
     private Duration drainTime;
 
+    /**
+     * Lets a test imitate a stuck disk. It is off because a stall benches a healthy replica, so turn it on only in a fleet that is under
+     * test. See journal/checking-the-promises.md.
+     */
     @Option(names = "--drills", description = "Let fault tests stall this replica's imports through its internal port.")
     private boolean drills;
 
