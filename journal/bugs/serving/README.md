@@ -23,6 +23,7 @@
 - [A client that closed its sending side got a body that stopped short](half-closed-client-gets-cut-answer.md)
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
+- [In an overload, a call that changed queues was refused late](moved-call-is-refused-late.md)
 - [A hung disk could stop a whole replica, which then refused nothing](hung-disk-stops-replica.md)
 - [A silent upstream node stopped a WebSocket's subscriptions and other calls](hung-upstream-stops-websocket.md)
 - [One WebSocket frame over 128 KiB broke the connection with no close code](large-message-gets-no-1009.md)

@@ -53,6 +53,9 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A call that joins a queue at this age leaves it at most this much too late. */
+    private static final long YOUNG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Refusals whose cause the other replicas are likely to share. Asking again only might help, as a hedge might. */
     private static final Set<String> FLEET_WIDE = Set.of(
             Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code(), Refusals.INDEXING.code());
@@ -73,8 +76,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     private @Nullable Refused lastRefusal;
     private boolean ended;
 
-    /** Whether it waits for room at a replica. */
-    private boolean queued;
+    /** The link at which it waits for room. */
+    private @Nullable ReplicaLink queuedAt;
 
     private long deadlineNanos;
 
@@ -139,7 +142,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     @Override
     public void expired() {
-        queued = false;
+        queuedAt = null;
         if (needsAttempt(forwarder.nowNanos())) {
             refuse(Refusals.FLEET_FULL);
         }
@@ -147,7 +150,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     @Override
     public void leftQueue(ReplicaLink link, long nowNanos) {
-        queued = false;
+        queuedAt = null;
         if (needsAttempt(nowNanos) && recipient.isWaiting() && link.isServing(nowNanos)) {
             takeNewestTip();
             send(link, nowNanos);
@@ -200,7 +203,10 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     /** With no attempt that is likely to answer: asks the best replica there is, waits for one, or refuses. */
     private void retry(long nowNanos, boolean mayRepeat) {
-        if (queued) {
+        if (queuedAt != null) {
+            if (queuedAt.isTooLate(this, nowNanos)) {
+                refuse(Refusals.FLEET_FULL);
+            }
             return;
         }
         if (lastRefusal != null && lastRefusal.code().equals(TipGate.UNKNOWN_TIP)) {
@@ -228,13 +234,16 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         if (extra) {
             forwarder.budget.pay();
             forwarder.metrics.retries.inc();
-            // A queue looks only at its oldest calls' deadlines, and this one would be behind younger ones.
+        }
+        // A queue looks only at its first calls' deadlines, and one that has waited elsewhere would be behind younger
+        // ones.
+        if (extra || nowNanos - arrivedNanos > YOUNG_NANOS) {
             forwarder.watch(this);
         }
         if (link.hasRoom()) {
             send(link, nowNanos);
         } else {
-            queued = true;
+            queuedAt = link;
             link.enqueue(this, nowNanos);
         }
     }

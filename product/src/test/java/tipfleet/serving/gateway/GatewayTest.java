@@ -587,6 +587,43 @@ class GatewayTest {
         }
     }
 
+    @Test
+    void callThatMovesToAnotherQueueIsNotKeptBehindYoungerOnes() throws Exception {
+        first.mood = Mood.STUCK;
+        second.mood = Mood.UNREADY;
+        int overAWindow = 14;
+        List<Wire> others = new ArrayList<>();
+        try (var oneLoop = new TestGateway(1, () -> tip(1), first.endpoint(), second.endpoint());
+                Wire moved = new Wire(oneLoop.port())) {
+            oneLoop.awaitReady(1);
+            for (int i = 0; i < 2 * overAWindow; i++) {
+                others.add(new Wire(oneLoop.port()));
+            }
+            for (Wire older : others.subList(0, overAWindow)) {
+                older.send(CALL);
+            }
+            eventually().until(() -> oneLoop.metric("queued_calls") > 0);
+            long sentNanos = oneLoop.clock.getAsLong();
+            moved.send(CALL);
+            oneLoop.clock.sleep(CallDeadline.PATIENCE_NANOS * 2 / 3);
+
+            second.mood = Mood.STUCK;
+            oneLoop.awaitReady(2);
+            for (Wire younger : others.subList(overAWindow, others.size())) {
+                younger.send(CALL);
+            }
+            eventually().until(second::isKeepingACall);
+            first.mood = Mood.UNREADY;
+
+            assertThat(moved.read().body()).contains("-32005");
+            assertThat(oneLoop.clock.getAsLong() - sentNanos).isLessThan(CallDeadline.CHEAP_NANOS);
+        } finally {
+            for (Wire other : others) {
+                other.close();
+            }
+        }
+    }
+
     private void onlyFirst() {
         front.gateway.setReplicas(List.of(first.endpoint()));
         front.awaitReady(1);
