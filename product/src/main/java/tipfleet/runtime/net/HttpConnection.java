@@ -1,6 +1,6 @@
 package tipfleet.runtime.net;
 
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,12 +23,12 @@ import io.netty.handler.stream.ChunkedNioFile;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +48,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The transport copies a body off the heap whole, so a larger one goes in pieces. */
     private static final int MAX_COPIED_BYTES = 1 << 20;
 
+    /** So much of a declared length is allocated before it has arrived. That spares a usual read of the archive a second copy. */
+    private static final int BELIEVED_BYTES = 1 << 20;
+
     /**
      * A small request that its caller has given up on may run this much longer, to save its connection. Otherwise a server
      * that is slow for a moment would get a new handshake for every request.
@@ -60,13 +63,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** One request and its answer. The loop owns it, apart from its result. */
     private static final class Exchange {
         final CompletableFuture<Answer> result = new CompletableFuture<>();
-        final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         final @Nullable Sink sink;
         volatile @Nullable HttpResponse head;
         boolean sent;
+        private byte[] body = new byte[0];
+        private int received;
 
         Exchange(@Nullable Sink sink) {
             this.sink = sink;
+        }
+
+        void append(HttpResponse begun, ByteBuf piece) {
+            int size = received + piece.readableBytes();
+            if (size > body.length) {
+                long room = received == 0
+                        ? Math.min(HttpUtil.getContentLength(begun, 0L), BELIEVED_BYTES)
+                        : 2L * body.length;
+                body = Arrays.copyOf(body, Math.clamp(room, size, Integer.MAX_VALUE));
+            }
+            piece.readBytes(body, received, size - received);
+            received = size;
+        }
+
+        byte[] body() {
+            return received == body.length ? body : Arrays.copyOf(body, received);
         }
     }
 
@@ -151,11 +171,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             if (exchange.sink != null && head.status().codeClass() == HttpStatusClass.SUCCESS) {
                 exchange.sink.write(piece.content().nioBuffer());
-            } else if (exchange.body.size()
-                    > pool.maxAnswerBytes - piece.content().readableBytes()) {
+            } else if (exchange.received > pool.maxAnswerBytes - piece.content().readableBytes()) {
                 throw new AnswerTooLargeException(pool.maxAnswerBytes);
             } else {
-                exchange.body.writeBytes(ByteBufUtil.getBytes(piece.content()));
+                exchange.append(head, piece.content());
             }
             if (piece instanceof LastHttpContent) {
                 finish(exchange, head);
@@ -233,7 +252,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (reusable) {
             pool.keep(server, this);
         }
-        exchange.result.complete(new Answer(head.status().code(), head.headers(), exchange.body.toByteArray()));
+        exchange.result.complete(new Answer(head.status().code(), head.headers(), exchange.body()));
         if (!reusable) {
             discard();
         }

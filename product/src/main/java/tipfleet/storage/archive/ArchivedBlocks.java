@@ -25,7 +25,7 @@ public final class ArchivedBlocks {
     /** One of a block's files. There are several if it was published in several formats. */
     public record Version(Hash digest, long sizeBytes) {}
 
-    /** Takes the pieces of a file as they are read, before its digest is known. */
+    /** Takes the pieces of a file as they are read, before its digest is known. The next piece may come in the same array. */
     @FunctionalInterface
     public interface PieceSink {
         void accept(long position, byte[] piece) throws IOException;

@@ -53,8 +53,9 @@ public final class ChunkDigests {
     /** Reads in long pieces, since each read of the archive is a request. */
     public static ChunkDigests of(ByteSource file, long sizeBytes) throws IOException {
         ByteBuffer digests = ByteBuffer.allocate(chunkCount(sizeBytes) * Hash.BYTES);
+        byte[] piece = new byte[(int) Math.min(PIECE_BYTES, sizeBytes)];
         for (long at = 0; at < sizeBytes; at += PIECE_BYTES) {
-            byte[] piece = new byte[(int) Math.min(PIECE_BYTES, sizeBytes - at)];
+            piece = sizeBytes - at < piece.length ? new byte[(int) (sizeBytes - at)] : piece;
             file.read(at, piece);
             digests.put(of(ByteBuffer.wrap(piece)).digests);
         }

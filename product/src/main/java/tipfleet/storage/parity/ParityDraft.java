@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.ChunkDigests;
 
@@ -15,6 +16,7 @@ final class ParityDraft implements Closeable {
     private final FileChannel file;
     private final int start;
     private final ByteSource xor;
+    private byte[] earlier = new byte[0];
 
     ParityDraft(Stripe stripe, Path path) throws IOException {
         this.stripe = stripe;
@@ -32,10 +34,11 @@ final class ParityDraft implements Closeable {
 
     /** Adds a piece of one block. Each block's pieces must come in order, so that the file has no holes. */
     synchronized void add(long position, byte[] piece) throws IOException {
-        byte[] earlier = new byte[Math.clamp(file.size() - start - position, 0, piece.length)];
+        int overlap = Math.clamp(file.size() - start - position, 0, piece.length);
+        earlier = earlier.length == overlap ? earlier : new byte[overlap];
         xor.read(position, earlier);
-        byte[] sum = piece.clone();
-        xor(sum, earlier);
+        byte[] sum = overlap == piece.length ? earlier : Arrays.copyOf(earlier, piece.length);
+        xor(sum, piece);
         write(start + position, sum);
     }
 
