@@ -14,7 +14,7 @@ No answer differed from the model or from another at its block, and none came fr
 
 - In the upgrade, the checker reported 361 times that a block in the middle of a burst was the tip. At least 200 were at feature level 0; the others' times were not logged. The run with zones had none.
 - Five refusals took over 2 s, and a gateway refused three requests with no fault to excuse it. The overloaded cores may explain these.
-- A replica folder from a restored clone stops the real fleet at its next restart, with an alarm that asks for `tipfleet restore`. The clone's block is not served, but a stray folder should only stay out.
+- A replica folder from a restored clone stops the real fleet at its next restart, with an alarm that asks for `tipfleet restore`. The clone's block is not served, but a stray folder should only stay out. [No design can do that](bugs/recovery/rehearsal-folder-erases-tips.md).
 
 Of 142 scripts that show earlier bugs, 77 ran, on `ca388567`. Of those, 63 passed, two showed stated limits, and 12 gave no verdict. Repaired copies of two scripts passed later.
 

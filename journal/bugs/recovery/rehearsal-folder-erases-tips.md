@@ -27,4 +27,16 @@ Two hosts of a lost site beside one of the restored fleet look the same, so no c
 `HistoriesModel` now judges what a restore keeps, and loses the tip in four steps without this. It also caught my first draft, in which a log that had merely *forgotten* the record's generation could be given up.
 `butItIsRefusedIfTheFleetHasAlsoFoundedSinceTheRehearsal` shows the refusal, and the test after it the remedy.
 
-**Tests.** `RestoresTest.theFolderOfAClonesNodeTakesNoCommitFromTheFleet` and `norDoesThatOfItsReplica`. `HistoriesModel` has the fault `CLONES`, and loses a tip in two steps without the epochs. `aFleetThatHasServedNothingSinceDoesNotAdoptTheClonesTips` and the fault `STRAY_IN_AN_IDLE_FLEET` cover the quiet fleet.
+**Why a clone's replica cannot simply stay out.** [A later check](../../independent-check-0.7.md) asked for that, since a folder of another fleet must. Take two runs with the same steps:
+
+1. Site A is backed up, and the copy is restored at site B. Each serves blocks of its own.
+2. Every node stops. A's nodes start with A's archive, and so does one replica with a folder from B.
+
+In the first run, B was a rehearsal. In the second, A was cut off, the clients moved to B, and B then lost all but that folder. Every disk and message is the same in both.
+The second run forbids serving A's tip, because a replica that knows a later one has answered. So no founder may serve it in the first. Counting replicas does not help, since the promise holds for one.
+Only the operator knows which run it is. A `restore` that gave a rehearsal another fleet id would record that, but only if it was asked for, and none was built.
+
+So the stop stays. The alarm used to say "a replica's chain" and to ask for `restore`. It now names the replica, and says to stop it.
+With real processes, the fleet served its own tip 7 s after that replica was stopped. A clone's folder that met the fleet while it was running followed it, raised `replica_trouble`, and did not stop the next restart.
+
+**Tests.** `RestoresTest.theFolderOfAClonesNodeTakesNoCommitFromTheFleet`, `norDoesThatOfItsReplica` and `theAlarmNamesThatReplicaAndStoppingItIsEnough`. `HistoriesModel` has the fault `CLONES`, and loses a tip in two steps without the epochs. `aFleetThatHasServedNothingSinceDoesNotAdoptTheClonesTips` and the fault `STRAY_IN_AN_IDLE_FLEET` cover the quiet fleet.

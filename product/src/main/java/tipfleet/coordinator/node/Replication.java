@@ -65,7 +65,8 @@ public final class Replication {
                 chain.version(),
                 chain.restores(),
                 StateEncoding.encode(chain),
-                offer.heldEntries()));
+                offer.heldEntries(),
+                Objects.requireNonNullElse(offer.replica(), "a replica")));
     }
 
     /**

@@ -324,7 +324,7 @@ final class Candidates {
                 : new LogPosition(Terms.generation(chain.term()), Terms.raftTerm(chain.term()), 1);
         return offer(
                 new Checkpoint(position, states.withChain(older.checkpoint().state(), chain.chain())),
-                "a replica's chain");
+                "the chain of " + chain.replica());
     }
 
     /** The record's, unless most logs agree on later ones, as they do if the archive is away or has gone back. */

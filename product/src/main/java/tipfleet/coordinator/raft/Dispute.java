@@ -65,7 +65,7 @@ record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
     /** @param kept what a restore would begin with */
     String describe(Offer kept) {
         return ("the fleet has two histories, and each may have served tips that the other lacks. One is in %s (generation %d), and"
-                        + " one in %s (generation %d). %s, see \"Two histories\" in"
+                        + " one in %s (generation %d). If one came with a folder from a clone, stop that node. Otherwise %s, see \"Two histories\" in"
                         + " the coordinator's manual")
                 .formatted(
                         seed.source(),

@@ -41,8 +41,10 @@ public sealed interface ToCoordinator {
      *
      * @param copy the newest that it has heard, which may be far ahead of its store
      * @param heldEntries how many of that chain's settled entries its store has
+     * @param replica its name, for the operator. Releases before 0.7.0 give none
      */
-    record ChainOffer(StampedChain copy, long heldEntries) implements ToCoordinator {}
+    record ChainOffer(
+            StampedChain copy, long heldEntries, @Nullable String replica) implements ToCoordinator {}
 
     /** What a leader must know of a replica before it answers. */
     record Hello(ReplicaAddresses addresses, Site site) {}

@@ -93,7 +93,7 @@ public final class ReplicaSession {
         }
         if (message instanceof ToReplica.ChainWanted(long term, long version)) {
             if (newestHeard.isNewerThan(term, version)) {
-                link.send(new ToCoordinator.ChainOffer(newestHeard, effects.entriesHeldOf(newestHeard.chain())));
+                link.send(new ToCoordinator.ChainOffer(newestHeard, effects.entriesHeldOf(newestHeard.chain()), id));
             }
         } else if (leader != null && leader.term() == message.term()) {
             heed(leader, link, message, now);

@@ -276,8 +276,8 @@ class ArchiveRecordsTest {
         Codec<Of050> theirs = new Codec<>(Of050.class);
 
         assertThat(ours.decode(theirs.encode(new Of050.ChainOffer(copy))))
-                .isEqualTo(new ToCoordinator.ChainOffer(copy, 0));
-        assertThat(theirs.decode(ours.encode(new ToCoordinator.ChainOffer(copy, 7))))
+                .isEqualTo(new ToCoordinator.ChainOffer(copy, 0, null));
+        assertThat(theirs.decode(ours.encode(new ToCoordinator.ChainOffer(copy, 7, "r1"))))
                 .isEqualTo(new Of050.ChainOffer(copy));
     }
 
@@ -287,7 +287,7 @@ class ArchiveRecordsTest {
 
     private Optional<String> objectionToRestoring(Checkpoint seed, Chain heard, long heldEntries) {
         ReplicaChain offer =
-                new ReplicaChain(1, heard.version(), heard.restores(), StateEncoding.encode(heard), heldEntries);
+                new ReplicaChain(1, heard.version(), heard.restores(), StateEncoding.encode(heard), heldEntries, "r1");
         return records.admit(seed, new Founder(true, List.of(offer))).join();
     }
 

@@ -265,7 +265,7 @@ class RecoveryTest {
         CheckingListener leader = cluster.leader().client();
         cluster.machines.forEach(SimulatedMachine::crash);
         ReplicaChain chain =
-                new ReplicaChain(leader.leadingTerm(), leader.applied(), leader.restores, leader.snapshot(), 0);
+                new ReplicaChain(leader.leadingTerm(), leader.applied(), leader.restores, leader.snapshot(), 0, "r1");
 
         cluster.archive.away = false;
         restartAll(cluster, early);

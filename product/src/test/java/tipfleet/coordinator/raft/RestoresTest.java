@@ -519,6 +519,23 @@ class RestoresTest {
         assertProgressFrom(served);
     }
 
+    /** The founder would hear the same if the restore had been real, and the old hosts had booted with their own archive. */
+    @Test
+    void theAlarmNamesThatReplicaAndStoppingItIsEnough() {
+        Clone clone = rehearseARestore();
+        long served = cluster.leader().client().state;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+
+        offerFor8Seconds(clone.chain(), old);
+        assertThat(old)
+                .anySatisfy(machine -> assertThat(machine.member().obstacle().orElseThrow())
+                        .contains("One is in the chain of r1", "from a clone, stop that node"));
+
+        assertProgressFrom(served);
+        assertThat(a.member().restores()).isEmpty();
+    }
+
     /** The clone then has every tip of the fleet's, and only its restore tells it from a later state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -653,7 +670,8 @@ class RestoresTest {
         cluster.run(1000);
         CheckingListener last = cluster.leader().client();
         long served = last.state;
-        ReplicaChain own = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0);
+        ReplicaChain own =
+                new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0, "r1");
         old.forEach(SimulatedMachine::crash);
         cluster.run(100);
         putArchiveBack.run();
@@ -673,9 +691,11 @@ class RestoresTest {
     @ValueSource(booleans = {false, true})
     void theLaterChainOfAnEmptyReplicaHidesNothingThatAnotherHolds(boolean emptyFirst) {
         CheckingListener last = cluster.leader().client();
-        ReplicaChain full = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 7);
+        ReplicaChain full =
+                new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 7, "r1");
         cluster.run(1000);
-        ReplicaChain empty = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0);
+        ReplicaChain empty =
+                new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0, "r1");
         List<ReplicaChain> offers = emptyFirst ? List.of(empty, full) : List.of(full, empty);
         old.forEach(SimulatedMachine::crash);
         cluster.run(100);
@@ -689,7 +709,8 @@ class RestoresTest {
         }
 
         assertThat(cluster.archive.lastReplicasChains)
-                .containsExactly(new ReplicaChain(empty.term(), empty.version(), empty.restores(), empty.chain(), 7));
+                .containsExactly(
+                        new ReplicaChain(empty.term(), empty.version(), empty.restores(), empty.chain(), 7, "r1"));
     }
 
     /** An operator who restarts the only replica that knows better, or copies the archive again, must not set it off. */
@@ -893,7 +914,8 @@ class RestoresTest {
                 .filter(CheckingListener::leads)
                 .findFirst()
                 .orElseThrow();
-        ReplicaChain chain = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0);
+        ReplicaChain chain =
+                new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0, "r1");
         clones.forEach(SimulatedMachine::crash);
         cluster.run(500);
         return new Clone(clones.getLast().disk, chain);
@@ -1051,7 +1073,8 @@ class RestoresTest {
         // Further than any restore leaps.
         found(foundings, datesJump ? 7 : 0);
         CheckingListener last = cluster.leader().client();
-        ReplicaChain chain = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0);
+        ReplicaChain chain =
+                new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot(), 0, "r1");
         old.forEach(SimulatedMachine::crash);
         cluster.run(100);
         putArchiveBack.run();

@@ -509,7 +509,7 @@ class CoordinatorTest implements Effects {
         coordinator.replicaLinkClosed(second.inbox);
 
         coordinator.askForChains(3, 4);
-        ToCoordinator.ChainOffer offer = new ToCoordinator.ChainOffer(StampedChain.EMPTY, 0);
+        ToCoordinator.ChainOffer offer = new ToCoordinator.ChainOffer(StampedChain.EMPTY, 0, "r1");
         coordinator.fromReplica(first.inbox, offer, now);
 
         assertThat(first.inbox.all(ToReplica.ChainWanted.class)).containsExactly(new ToReplica.ChainWanted(3, 4));

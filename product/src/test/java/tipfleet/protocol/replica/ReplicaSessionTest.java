@@ -183,7 +183,7 @@ class ReplicaSessionTest implements SessionEffects {
         assertThat(sent).noneMatch(ToCoordinator.ChainOffer.class::isInstance);
         receive(new ToReplica.ChainWanted(4, 1_000));
 
-        assertThat(sent).last().isEqualTo(new ToCoordinator.ChainOffer(stored, 0));
+        assertThat(sent).last().isEqualTo(new ToCoordinator.ChainOffer(stored, 0, "replica-0"));
     }
 
     @Test
@@ -200,7 +200,9 @@ class ReplicaSessionTest implements SessionEffects {
 
         assertThat(sent)
                 .filteredOn(ToCoordinator.ChainOffer.class::isInstance)
-                .containsExactly(new ToCoordinator.ChainOffer(copy, 0), new ToCoordinator.ChainOffer(copy, 1));
+                .containsExactly(
+                        new ToCoordinator.ChainOffer(copy, 0, "replica-0"),
+                        new ToCoordinator.ChainOffer(copy, 1, "replica-0"));
     }
 
     @Test
