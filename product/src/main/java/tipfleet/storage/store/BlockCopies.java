@@ -98,16 +98,19 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
         List<BlockInfo> candidates = new ArrayList<>();
         BlockInfo staged = null;
         for (BlockInfo file : listed(archived, hash)) {
-            if (logWasRead && archived.isOnlyStaged(file, TIMEOUT)) {
+            if (archived.isOnlyStaged(file, TIMEOUT)) {
                 staged = file;
             } else {
                 candidates.add(file);
             }
         }
         if (candidates.isEmpty() && staged != null) {
+            String why = logWasRead
+                    ? "the fleet has no record of serving it"
+                    : "the record or log that says whether it was served cannot be read";
             throw new IOException(
-                    "block %s was staged for a rewind, and the fleet has no record of serving it. To print it anyway, delete %s from the archive"
-                            .formatted(hash, ArchiveKeys.stagedMark(hash, staged.digest())));
+                    "block %s was staged for a rewind, and %s. To print it anyway, delete %s from the archive"
+                            .formatted(hash, why, ArchiveKeys.stagedMark(hash, staged.digest())));
         }
         return candidates;
     }
