@@ -449,7 +449,8 @@ class ArchiveBackupTest {
 
     @Test
     void aBlockThatWasOnlyStagedForARewindIsStillSoInTheCopy() throws IOException {
-        BlockInfo staged = new ArchivedBlocks(archive).stage(EncodedBlock.of(names.child(head, 3)), TIMEOUT);
+        BlockInfo staged =
+                new ArchivedBlocks(archive).stage(EncodedBlock.of(names.child(head, 3)), Finality.NONE, TIMEOUT);
 
         assertThat(backUp(source).losses()).isZero();
 

@@ -165,6 +165,31 @@ class DeepForkIT {
     }
 
     @Test
+    void theEndOfADeepBranchInheritsTheMarksThatItsBlocksWereFirstPostedWithAtAnyFeed() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        Block left = fleet.publishBranch(ledger, shared, 20);
+        Block taken = grow(shared, 21);
+        Block finalized = taken.ancestor(12);
+        Block safe = taken.ancestor(6);
+        String deep = "?rewind=true&after=" + left.hash();
+
+        fleet.offer(
+                deep + "&head=false&safe=" + finalized.height() + "&finalized=" + finalized.height(),
+                taken.ancestor(10));
+        fleet.offer(deep + "&head=false&safe=" + safe.height(), taken.ancestor(5));
+        fleet.kill(fleet.feed());
+        fleet.wipe(fleet.feed());
+        fleet.restart(fleet.feed());
+        publish(shared, taken);
+
+        assertRight(taken);
+        assertThat(fleet.query("replica-0", "/v1/blocks/finalized").at("/data/hash"))
+                .isEqualTo(finalized.hash());
+        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash")).isEqualTo(safe.hash());
+    }
+
+    @Test
     void aCommittedRewindFinishesWithNoFeedAndOutlastsOldDisksEverywhere() throws Exception {
         start("--replicas", 2);
         Block shared = begin(70);

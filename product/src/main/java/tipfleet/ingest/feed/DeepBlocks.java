@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Verdict;
@@ -57,13 +58,13 @@ final class DeepBlocks {
     }
 
     /** Takes a block that has never been served. */
-    void store(EncodedBlock file) throws IOException {
+    void store(EncodedBlock file, Finality given) throws IOException {
         BlockInfo block = file.info();
         if (unserved.size() > MAX_BRANCH) {
             unserved.clear();
         }
         if (!block.equals(unserved.get(block.hash()))) {
-            unserved.put(block.hash(), archive.stage(file, TIMEOUT));
+            unserved.put(block.hash(), archive.stage(file, given, TIMEOUT));
         }
     }
 
@@ -93,6 +94,18 @@ final class DeepBlocks {
             block = parent;
         }
         return new Branch(null, line.reversed(), returns);
+    }
+
+    /** The marks that a child of the line's last block inherits from the line. */
+    Finality marksOf(List<BlockInfo> line, Chain chain) throws IOException {
+        Finality marks = Finality.NONE;
+        for (Finality given : Parallel.map(
+                line,
+                READS_AT_ONCE,
+                block -> chain.finalityOf(block.hash()).inheriting(archive.stagedFinality(block, TIMEOUT)))) {
+            marks = given.inheriting(marks);
+        }
+        return marks;
     }
 
     /** Throws unless the archive has a sound copy of each. */

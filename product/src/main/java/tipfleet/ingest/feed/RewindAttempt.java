@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
@@ -38,6 +39,7 @@ final class RewindAttempt {
     private final BlockInfo end;
     private final PostTerms terms;
     private final Set<BlockInfo> readBack = new HashSet<>();
+    private @Nullable Finality inherited;
 
     RewindAttempt(Registrar registrar, ObjectStore archive, DeepBlocks blocks, BlockInfo end, PostTerms terms) {
         this.registrar = registrar;
@@ -71,16 +73,19 @@ final class RewindAttempt {
             throw ApiException.badRequest(
                     "rewind: the branch descends from the tip, so post it without this parameter");
         }
+        List<BlockInfo> ancestors = branch.blocks().subList(0, branch.blocks().size() - 1);
+        inherited = inherited == null ? blocks.marksOf(ancestors, chain) : inherited;
+        PostTerms marked = terms.with(terms.finality().inheriting(inherited));
         RewindRequest request = new RewindRequest(base, branch.returns(), null);
-        if (RewindRules.judge(chain, end, terms, request) == Verdict.TOO_FAR_AHEAD) {
+        if (RewindRules.judge(chain, end, marked, request) == Verdict.TOO_FAR_AHEAD) {
             request = new RewindRequest(base, branch.returns(), secure(base, branch.blocks(), chain));
         }
-        Verdict verdict = ask(new FromFeed.Register(end, terms, 0, null, null, request));
+        Verdict verdict = ask(new FromFeed.Register(end, marked, 0, null, null, request));
         return switch (verdict) {
             case REGISTERED, KNOWN -> true;
             case TOO_FAR_AHEAD -> false;
             case FORK_TOO_DEEP -> {
-                ApiException refusal = PostRefusals.needsOperator(chain, end, terms, request);
+                ApiException refusal = PostRefusals.needsOperator(chain, end, marked, request);
                 LOG.error("{}", refusal.getMessage());
                 throw refusal;
             }

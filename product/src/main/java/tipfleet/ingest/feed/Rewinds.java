@@ -92,7 +92,10 @@ final class Rewinds implements AutoCloseable {
         }
         offer.set(null);
         try {
-            Parallel.forEach(line, line.size(), deep::store);
+            Parallel.forEach(
+                    line,
+                    line.size(),
+                    file -> deep.store(file, (file.info().equals(last) ? given : given.forAncestors()).finality()));
         } catch (IOException e) {
             throw archiveAway(e);
         }

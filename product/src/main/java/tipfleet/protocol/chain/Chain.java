@@ -452,7 +452,7 @@ public record Chain(
     }
 
     /** The marks of a block that others can hang from; none for any other hash. */
-    Finality finalityOf(Hash hash) {
+    public Finality finalityOf(Hash hash) {
         Registered spent = find(hash);
         Staged waiting = findStaged(hash);
         if (spent != null) {

@@ -31,7 +31,7 @@ public record Finality(
     }
 
     /** These marks, with the parent's in place of each that is missing. */
-    Finality inheriting(Finality parent) {
+    public Finality inheriting(Finality parent) {
         return new Finality(
                 safe == null ? parent.safe : safe,
                 finalized == null ? parent.finalized : finalized,

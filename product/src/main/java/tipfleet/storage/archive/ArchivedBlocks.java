@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Codec;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -18,6 +21,8 @@ import tipfleet.storage.blockfile.EncodedBlock;
  * may still be damaged at rest, so whoever lets the last other copy go must first {@linkplain #isSound read it back}.
  */
 public final class ArchivedBlocks {
+    private static final Codec<Finality> FINALITY = new Codec<>(Finality.class);
+
     private final ObjectStore archive;
     private final String suffix;
     private final boolean pending;
@@ -74,13 +79,30 @@ public final class ArchivedBlocks {
     /**
      * Like {@link #put}, for a block that may never be served. Its mark goes first, so that a crash cannot leave it looking like a tip
      * that the log has lost. A file that is there already may be such a tip, and gets no mark.
+     *
+     * @param given what the block was posted with. The mark keeps it, since another feed may finish the branch
      */
-    public BlockInfo stage(EncodedBlock block, Duration timeout) throws ArchiveAwayException {
+    public BlockInfo stage(EncodedBlock block, Finality given, Duration timeout) throws ArchiveAwayException {
         BlockInfo info = block.info();
         if (archive.stat(key(info), timeout).isEmpty()) {
-            archive.put(ArchiveKeys.stagedMark(info.hash(), info.digest()), new byte[0], timeout);
+            byte[] content =
+                    given.equals(Finality.NONE) ? new byte[0] : ChecksummedFrames.frame(FINALITY.encode(given));
+            archive.put(ArchiveKeys.stagedMark(info.hash(), info.digest()), content, timeout);
         }
         return put(block, timeout);
+    }
+
+    /** What that block was first {@linkplain #stage staged} with. */
+    public Finality stagedFinality(BlockInfo block, Duration timeout) throws ArchiveAwayException {
+        String key = ArchiveKeys.stagedMark(block.hash(), block.digest());
+        byte[] content = archive.get(key, timeout).orElse(new byte[0]);
+        if (content.length == 0) {
+            return Finality.NONE;
+        }
+        return ChecksummedFrames.scan(content).payloads().stream()
+                .findFirst()
+                .map(FINALITY::decode)
+                .orElseThrow(() -> new ArchiveAwayException(key + " is damaged; delete it"));
     }
 
     /**

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,6 +144,21 @@ class BlockExportTest {
     }
 
     @Test
+    void aStagedBlockIsNotPrintedWhileNothingCanSayWhetherItWasServed() throws IOException {
+        Archive archive = archiveWith(first);
+        stage(archive, abandoned);
+        Chain withUnreadableLog = served(Stream.iterate(first, parent -> names.child(parent, 1))
+                .limit(300)
+                .toArray(Block[]::new));
+
+        for (Chain known : List.of(Chain.EMPTY, withUnreadableLog)) {
+            BlockExport export = BlockExport.from(null, archive, known);
+            assertThatThrownBy(() -> export.block(abandoned.hash())).hasMessageContaining("cannot be read");
+            assertThat(export.block(first.hash())).isEqualTo(first);
+        }
+    }
+
+    @Test
     void stagingHidesNoTipThatTheLogHasLost() throws IOException {
         Archive archive = archiveWith(first, abandoned);
         BlockExport export = BlockExport.from(null, archive, served(first));
@@ -152,10 +168,6 @@ class BlockExportTest {
                 .isEqualTo(abandoned);
 
         stage(archive, second);
-        assertThat(BlockExport.from(null, archive).block(second.hash()))
-                .as("with no record")
-                .isEqualTo(second);
-
         RetiredBlocks retired = new RetiredBlocks(StoreFolder.in(fleet.resolve("replica-0")), archive);
         retired.keep(second.hash());
         while (retired.bytes() > 0) {
@@ -229,7 +241,7 @@ class BlockExportTest {
     }
 
     private static BlockInfo stage(Archive archive, Block block) throws IOException {
-        return new ArchivedBlocks(archive).stage(EncodedBlock.of(block), Archives.TIMEOUT);
+        return new ArchivedBlocks(archive).stage(EncodedBlock.of(block), Finality.NONE, Archives.TIMEOUT);
     }
 
     /** All but the last are settled. */
