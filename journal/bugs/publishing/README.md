@@ -47,3 +47,4 @@
 - [After 257 rivals at one height, a dead branch was served for good](rivals-at-one-height.md)
 - [A staged rival, or an ancestor of the first block, raised `Ledger-Lost` on a healthy fleet](staged-rival-raises-ledger-lost.md)
 - [A feed could call the hash of an imported block new](index-ignores-imported-past.md)
+- [A pause of the coordinator served half of a burst](burst-split-by-fault.md)

@@ -62,6 +62,11 @@ final class Arrivals {
         }
     }
 
+    /** No post got through while the feed had no leader, so the pause starts again. */
+    synchronized void leaderFound() {
+        timed = null;
+    }
+
     /** Whether more of the branch of that provisional block may be on its way. */
     synchronized boolean holdBranch(@Nullable Hash provisional) {
         if (provisional == null) {

@@ -407,6 +407,7 @@ final class Registrar {
 
     private void subscribe(Outbox<FromFeed> link) {
         subscribed = true;
+        arrivals.leaderFound();
         newestTerm = claimedTerms.getOrDefault(link, newestTerm);
         link.send(new FromFeed.Subscribe(self, incarnation));
         link.send(beat());

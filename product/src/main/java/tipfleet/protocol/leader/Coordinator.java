@@ -205,7 +205,7 @@ public final class Coordinator {
                 }
             }
         }
-        leader.advance(now);
+        leader.heard(now);
     }
 
     public void tick(long now) {

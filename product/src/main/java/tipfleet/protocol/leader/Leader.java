@@ -90,7 +90,13 @@ final class Leader {
         } else {
             link.send(announcement(now));
         }
+        heard(now);
+    }
+
+    /** Follows each message from a replica or a feed. */
+    void heard(long now) {
         advance(now);
+        branchTimer.heard(now);
     }
 
     ToReplica.Announce announcement(long now) {
@@ -161,8 +167,7 @@ final class Leader {
     long nextDeadline() {
         long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
         return Math.min(
-                Math.min(members, Math.min(branchTimer.nextDeadline(), crossing.nextDeadline())),
-                Math.min(grants.nextDeadline(), tipChange.nextDeadline()));
+                Math.min(members, crossing.nextDeadline()), Math.min(grants.nextDeadline(), tipChange.nextDeadline()));
     }
 
     void tellReplicas(long now) {

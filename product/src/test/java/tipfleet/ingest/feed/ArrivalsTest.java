@@ -26,6 +26,15 @@ class ArrivalsTest {
     }
 
     @Test
+    void aRetryHoldsItAfterALongTimeWithNoLeader() {
+        arrivals.answered(BLOCK, true);
+        now += 60 * SECOND;
+        arrivals.leaderFound();
+        arrivals.begin();
+        assertThat(arrivals.holdBranch(BLOCK)).isTrue();
+    }
+
+    @Test
     void aSlowPostHoldsItButAStreamOfPostsDoesNot() {
         arrivals.answered(BLOCK, true);
         try (var _ = arrivals.begin()) {

@@ -381,6 +381,21 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void aLeaderThatHasHeardNobodyGivesAProvisionalBranchAWholePauseAgain() {
+        raiseLevel();
+        BlockInfo rival = ledger.childOf(serveNext());
+        serveNext();
+        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+
+        pass(3 * SECOND);
+        pass(1_400 * MILLISECOND, first, second);
+        assertThat(chain().head().block()).isEqualTo(head);
+
+        pass(200 * MILLISECOND, first, second);
+        assertThat(chain().head().block()).isEqualTo(rival);
+    }
+
+    @Test
     void aProvisionalBranchWaitsForAFeedThatHoldsItButNotForOneThatHasDied() {
         raiseLevel();
         BlockInfo rival = ledger.childOf(serveNext());
