@@ -45,3 +45,4 @@
 - [True SELFDESTRUCT payments were left out of `transfers` when they cancelled out in a block](true-selfdestruct-dropped.md)
 - [A true and a phantom SELFDESTRUCT in one block stopped the follower](two-selfdestructs.md)
 - [A credit outside any transaction was missed for good](unseen-credit.md)
+- [After a deep rollback of anvil, the follower repeated `the node has no block`](anvil-gap-stops-rewind.md)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.lab.fleet.Child;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.node.NullNode;
 
 /** Forks below the fleet's final height. */
 @Tag("tools")
@@ -77,6 +79,26 @@ class FollowerRewindIT extends FollowerFixture {
         answers().assertCatchesUp();
         assertThat(firstEventAfter(left)).containsEntry("event", "lost");
         assertThat(firstEventAfter(head())).containsEntry("event", "tip");
+    }
+
+    @Test
+    void aGapInAnvilsBranchIsNamedAndTheBranchIsFollowedOnceItIsWhole() throws Exception {
+        start(10_000);
+        replace(0, 20);
+        answers().awaitTip();
+        String gap = Quantity.format(anvil.height() - 18);
+        proxy.script = (method, params) -> method.equals("eth_getBlockByNumber")
+                        && params.get(0).stringValue().equals(gap)
+                ? NullNode.getInstance()
+                : anvil.answer(method, params);
+
+        replace(20, 22);
+
+        await().atMost(Child.PATIENCE)
+                .pollInterval(Duration.ofSeconds(1))
+                .until(this::alarms, said -> said.contains("roll it back below the gap"));
+        proxy.script = anvil::answer;
+        answers().assertCatchesUp();
     }
 
     private void start(int slotsInAnEpoch) throws Exception {

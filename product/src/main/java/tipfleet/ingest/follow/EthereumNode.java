@@ -62,6 +62,9 @@ final class EthereumNode implements FleetTree.Headers {
                 .mapToObj(height -> RpcCall.of("eth_getBlockByNumber", Quantity.format(height), false))
                 .toList())) {
             long height = lowest + headers.size();
+            if (block.isNull()) {
+                requireNoGapAt(height);
+            }
             headers.add(CheckedBlock.summary(present(block, height)));
             if (headers.getLast().height() != height) {
                 throw new NodeException("the node gave block " + headers.getLast() + " for height " + height);
@@ -186,6 +189,19 @@ final class EthereumNode implements FleetTree.Headers {
         return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))
                 .map(block -> CheckedHeader.of(block).height())
                 .orElse(null);
+    }
+
+    /** For a height at which the node gave no block. After a rollback it is above the head, or has a block again. */
+    private void requireNoGapAt(long height) throws InterruptedException {
+        BlockHeader head = status().head();
+        if (height < head.height()
+                && client.call("eth_getBlockByNumber", Quantity.format(height), false)
+                        .isNull()
+                && isAnvil()) {
+            throw new NodeException(
+                    "anvil has no block " + height
+                            + ", though its head is higher. A rollback while it mines leaves such a gap; stop its mining, and roll it back below the gap");
+        }
     }
 
     private JsonNode block(Hash hash) throws InterruptedException {
