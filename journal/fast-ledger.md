@@ -58,6 +58,8 @@ The two changes to fetching and pushing follow from the arithmetic, and were not
 All miss 500 ms. The cores were nearly full, and in the last run I also paused each replica for a heap histogram. With under 20 real replicas, each stall costs a grace of 0.4 s, where a large fleet's is 0.1 s.
 A fork's first block also waits for the posts of up to six more, at about 40 ms each.
 
+A later run had 4 real and 40 hollow replicas and 500 requests a second, with the folders on a shared disk. Over 345 blocks, the p50 was 306 ms, and the p99 with forks 665 ms. That misses too.
+
 I took the second row's backlog for a limit of sealing, which has 7 s for a segment. It was the rig: the real replicas' zone was too small to count, so hollow ones owned most shards. The hollow replicas are drained for a like reason,
 since a job would wait 10 s for each one's turn. So they load the leader, but the tip waits only for real ones.
 

@@ -52,3 +52,20 @@ It has one log, one feed, one replica and one rewind, and an archive that never 
 The founding takes 2.2 s of each. In the two slow ones, every replica was wiped or every node killed.
 
 An earlier run, with `--tokens` and seed 3 at a load average of 165, gave 117,746 right answers over eleven rewinds. But it broke the limits on prompt refusals and failed requests: after a restart of every node, and once 3 s after a rewind.
+
+## How long queries are refused
+
+The aim is under 10 s plus the branch's import. Each run had three replicas and three coordinator nodes on four cores of a busy host, and every answer was model-checked.
+
+| Publisher | Answers, all right | Depth 17 | 40 | 400 | 1,000 |
+| --- | --- | --- | --- | --- | --- |
+| The made-up ledger: `chaos` as above, with `--tokens` and seed 3 | 98,244 | 2.5 to 2.9 s | 2.8 to 3.1 s | 4.8 to 6.6 s | 10.9 and 16.2 s |
+| The same with seed 7, at a load average of 130 | 54,629 | 6.7 s | 7.3 s | 13.7 s | |
+| Anvil and `follow` | 18,779 | | | 5.5 to 8.1 s | |
+| The same, sharing its cores with the run of seed 7 | 18,135 | 9.5 s | 5.0 s | 16.5 s | 27.2 s |
+
+Each of anvil's forks met one fault: a coordinator node or the follower was killed, or a replica or both feeds were wiped. The follower first reads the branch, while the old tip is served. That took about 20 s for 400 blocks in the third row.
+
+In the first row a rewind costs 2.6 s, and 5 to 14 ms for each block. The import was not timed by itself. `tipfleet publish` follows these depths in `DeepForkIT`, but has not done so under load.
+
+I looked for the requests that once failed with `history_unavailable` after a rewind. In these 23 rewinds, that refusal came only while the archive was paused.
