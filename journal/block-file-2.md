@@ -61,7 +61,24 @@ restore a lost file. A second digest over the content would do the first but not
 
 ## Figures
 
-[docs/formats.md](../docs/formats.md#measured) has them. A transaction is found a third sooner, since the index is in memory and the
+```
+./mvnw -q -Dquick -DskipTests package      # with JAVA_HOME at a JDK 25
+"$JAVA_HOME/bin/java" -Xmx4g -XX:+UseSerialGC -cp lab/target/test-classes:target/tipfleet-lab.jar tipfleet.storage.blockfile.BlockFileBenchmark
+```
+
+This times both versions in turn on 16 blocks of the standard synthetic ledger, held in memory. A look-up asks the blocks
+from the newest down until it finds its key. Figures are as of `dd472e4`, and are the medians of five rounds, in CPU time on a shared AMD EPYC
+machine, where rounds differed by up to half.
+
+| | Version 1 | Version 2 |
+| --- | --- | --- |
+| File | 24.54 MB | 19.65 MB |
+| Encoding, with the rules' checks and the digest | 127 ms | 114 ms |
+| A transaction by its hash | 3.1 µs | 2.0 µs |
+| A balance | 0.66 µs | 0.79 µs |
+| The newest transaction of a history | 1.2 µs | 1.4 µs |
+
+A transaction is found a third sooner, since the index is in memory and the
 only read is the transaction's own. A balance or a history's first item takes 0.1 to 0.2 µs longer, which misses the goal of no
 loss. I guessed that the binary search of the directory was the cost, and tried starting it within 16 pages of where an even
 spread would put the key. In two alternating runs on a busy machine the medians for a balance were 0.78 µs before and 0.73 after, well

@@ -16,16 +16,16 @@ a base for old history, imports below the first block, and rewinds. All must kee
 
 Runs stay under `runs/1/`, since their format has not changed. A kind with other files can use its run's folder as it likes: backups copy that folder unread.
 
-## Designed, and not built
+## Designed for later features
 
-Nothing would use these yet. Each is a component added to `StoredCatalog`. An older reader ignores and drops such a component, so one that ships after 0.7.0 needs the next feature level.
+Each was to be a component added to `StoredCatalog`. An older reader ignores and drops such a component, so one that ships after 0.7.0 needs the next feature level.
 
 **A run that is valid only up to a height** has [since been built](truncated-runs.md).
 
 **Retiring a kind's old runs**, when another kind takes over, as a hash index would from `TRANSACTIONS`. Leaving them out does nothing, since a join brings them back. Store a floor for each kind's name,
 join floors by their maximum, and drop runs that end below. Count the retired heights as covered in the name, and let the collector treat such runs as replaced. [The hash index](bases.md) turned out not to need this.
 
-**Imports below the first block.** The importer publishes the lower `first` with runs of every kind. Today reads take their bottom from the catalog, so that would turn a 404 into a 200 at one tip.
+**Imports below the first block** were [built another way](bulk-import.md#below-a-running-fleet). In this design, the importer publishes the lower `first` with runs of every kind. Today reads take their bottom from the catalog, so that would turn a 404 into a 200 at one tip.
 The bottom must first come from a mark on the snapshot's block. Imported records need negative sequences, which the log hash leaves out. `BALANCES` is left alone, so its searches must stop at the old first height.
 
 **Filling in an index.** Cut runs for its gaps and publish them. Two replicas that saw different gaps may seal merges that overlap in part. Searches clip those, but they are never merged again, so a loader

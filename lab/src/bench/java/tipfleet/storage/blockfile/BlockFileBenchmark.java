@@ -15,7 +15,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 
-/** Times both formats in turn on full-size blocks held off the heap, as mapped files are. See docs/formats.md. */
+/** Times both formats in turn on full-size blocks held off the heap, as mapped files are. See journal/block-file-2.md. */
 final class BlockFileBenchmark {
     private static final int BLOCKS = 16;
     private static final int LOOK_UPS = 200_000;

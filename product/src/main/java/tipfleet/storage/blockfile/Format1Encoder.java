@@ -13,6 +13,11 @@ import tipfleet.protocol.ledger.Transaction;
 /**
  * Writes the bytes that release 0.4.0 wrote. A registered digest names one file for ever, so a block of that time can be
  * recognised, and its lost file restored, only in this format. That release ignored {@code transfers}, and so does this.
+ *
+ * <p>Unlike in format 2, every length takes four bytes, amounts are digits, there are no transfers and no log filter,
+ * and the account order has four bytes an entry. In place of the last three parts come three tables with pages and
+ * directories like the account table's. They go from address to state; from address and the complement of the oldest
+ * position to up to 31 newer positions, newest first; and from hash to position.
  */
 final class Format1Encoder extends Encoder {
     private static final int LONGEST_RUN = 32;
