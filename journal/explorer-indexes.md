@@ -38,11 +38,25 @@ gets the highest level, since otherwise two replicas could plan overlapping merg
 | `EVENTS`, `ASSETS` and `COUNTS` in the archive | 0, 0 and 0.9 MB | 2.2, 0.7 and 0.7 MB |
 | The older runs | 39.6 MB | 42.8 MB |
 
-So the standard ledger loses 0.4 to 1.4% of a core, and its queries read no new index. A ledger of tokens loses 11 to 18%.
+By this measure the standard ledger loses 0.4 to 1.4% of a core, and its queries read no new index. A ledger of tokens loses 11 to 18%.
 Those figures are from when each block was parsed three times. A cutting pass now parses it once for all its indexes; that gain was not timed. The window's reading stays apart, since it keeps only the start of each key.
 
 `tipfleet bench cost --only COST` ran the standard mix on a build without the three indexes and the window's events, then twice with them, and then without again. A request cost 6.34, 5.77, 5.67 and 5.73 N, with all imports and sealing.
 So no slowdown showed. But N itself moved between 7.5 and 11.3 µs on that busy machine, so these runs cannot resolve 5%.
+
+Two fleets at once can, since the machine's drift falls on both. Each was `up --replicas 1 --coordinators 1 --block-size 25MB` under `load --rate 5000`, with the same seeds, on the same four cores. One had the build of `4e2a8277`, and the other lacked
+the three indexes and the window's events. These are each replica's processor seconds over 64 s, in which it sealed one segment. The order of starting alternated. No request failed, and no answer was wrong.
+
+| Seed | Whole replica, without and with | More | Query threads | Sealing | p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 47.8, 49.4 | 3.3% | 21.2, 21.1 | 4.0, 5.4 | 23, 32 |
+| 5 | 45.2, 46.8 | 3.5% | 21.6, 21.6 | 3.9, 5.2 | 21, 20 |
+| 6 | 47.6, 49.7 | 4.4% | 21.7, 21.8 | 3.9, 5.4 | 16, 39 |
+
+So queries cost the same, and a replica that cuts every shard by itself pays 50 to 66 ms a block, or about 3% of a core. That is twice what `IndexCosts` said. The median wait did not change. The p99 was worse in two runs, but the
+clients began a tenth of their requests late, so it says little. A segment's runs grew from 214 to 242 MiB, which is 0.9 MB a block, all of it `COUNTS`.
+
+Three earlier pairs were spoilt by the rig: in one the clients starved, and two ended in the middle of sealing. Two more, with a disk budget of 2 GB, gave 12% and 5%; in the first, most of the difference was in the compiler and in virtual threads.
 
 ## Wrong guesses
 
