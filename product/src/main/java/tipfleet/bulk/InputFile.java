@@ -147,7 +147,7 @@ public final class InputFile implements BlockInput {
             for (int limit = buffer.limit(); end < limit && bytes[end] != '\n'; ) {
                 end++;
             }
-            blank = blank && IntStream.range(start, end).allMatch(at -> " \t\r".indexOf(bytes[at]) >= 0);
+            blank = blank && IntStream.range(start, end).allMatch(at -> isBlank(bytes[at]));
             line.write(bytes, start, end - start);
             withinLimit(line.size());
             buffer.position(Math.min(end + 1, buffer.limit()));
@@ -158,7 +158,23 @@ public final class InputFile implements BlockInput {
                 number++;
             }
         }
-        return blank ? null : line.toByteArray();
+        return blank ? null : whole(line.toByteArray());
+    }
+
+    /** A post may wrap its block, so a file that was made for one often does. */
+    private static byte[] whole(byte[] line) throws IOException {
+        int last = line.length - 1;
+        while (isBlank(line[last])) {
+            last--;
+        }
+        if (line[last] != '}') {
+            throw new IOException("expected one whole JSON block on each line, as `jq -c` writes them");
+        }
+        return line;
+    }
+
+    private static boolean isBlank(byte character) {
+        return " \t\r".indexOf(character) >= 0;
     }
 
     private boolean refill() throws IOException {

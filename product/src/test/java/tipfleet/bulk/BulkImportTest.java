@@ -105,6 +105,9 @@ class BulkImportTest {
         assertRefused("bad, line 5: height", file("bad", lines(0, 3) + "\n{\"height\": true}\n"));
         assertRefused(
                 "cut, line \\d+: the file ends early", start, file("cut", Arrays.copyOf(packed, packed.length / 2)));
+        assertRefused(
+                "wrapped, line 1: expected one whole",
+                file("wrapped", line(rival).replace(",", ",\n")));
         assertRefused("short, block 1: the file ends", file("short", Arrays.copyOf(BranchBody.frame(rival), 30)));
         assertRefused(
                 "members, line",
