@@ -63,4 +63,21 @@ These changes came next. They were measured only together, once, on four cores o
 
 Before them, `perf` gave the kernel 44% of the time for large blocks, and 30% went to clearing fresh pages for the heap and the page cache. So reading blocks again was not the main cost, as I had guessed.
 
+**On one core, both targets are missed.** These three ran once, side by side, at `1ea9226e`, on a machine with a load of over 100 and one disk. The present code has not been timed on 8 or 32 cores.
+
+| Blocks | Seconds | User and system | Blocks a second: loading, indexing, in all | Target |
+| --- | --- | --- | --- | --- |
+| 500 of 25 MB | 386 | 216 and 152 | 3.4, 2.1, 1.3 | 2 |
+| 15,000 of 150 KB | 137 | 55 and 50 | 430, 151, 109 | 200 |
+| 300,000 of 1 KB | 343 | 91 and 152 | 1,305, 2,800, 870 | |
+
+User time alone would meet both. In profiles of short imports, the kernel's largest item was clearing fresh pages, at 17% of all time. The heap's settings hardly change that. These are seconds on four cores, in two alternating rounds:
+
+| | As shipped | `-Xmn1g` | G1 |
+| --- | --- | --- | --- |
+| 48 of 25 MB | 16.7, 15.3 | 15.7, 15.9 | 15.7, 17.2 |
+| 6,000 of 150 KB | 18.3, 17.1 | 17.7, 15.9 | 18.1, 19.2 |
+
+So the scratch files are the next thing to try: each large block and each part passes through one.
+
 **A wrong guess.** I took the plan for a function of the notes alone. But the planner samples a run to size its hash index, and a repeat found that run deleted. So samples are noted too.
