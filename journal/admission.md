@@ -39,6 +39,20 @@ It has no hedges, retries or cost of a refusal. These are 20 seeds at three time
 
 So early refusals gain no answers. They stay because at three times the capacity a second of hopeless calls is twice the capacity in open connections.
 
+## Many links
+
+Each event loop of a gateway has its own links, so among 48 gateways a replica has 64 to 128. Every link had room for at least four calls, which together were seconds of a cold replica's work.
+These are 12 seeds of replicas that answer 100 to 400 calls a second, at three times their capacity.
+
+| The least window | Links | Timely work, of the capacity | Longest wait |
+| --- | --- | --- | --- |
+| 4 | 64 to 128 | 16 to 38% | 6.1 s |
+| 1 to 4, so that all hold 300 ms of work | 64 to 128 | 67 to 97% | 2.6 s |
+| | 64 | 88 to 99% | 1.9 s |
+| **1 to 4, and 150 ms**, the silence after which a gateway asks elsewhere | 64 | 96 to 103% | 1.8 s |
+
+A link always has room for one call. So a replica with more links than it answers calls in a second would still be late, and only a window of none could mend that.
+
 ## On real processes
 
 `bench/peak` gives each replica a processor quota, and takes the capacity from a fixed number of connections that ask again at once, before and after each surge.
@@ -61,6 +75,17 @@ Before that the survivors gave 67% for 10 s and then 100 to 110%, with the compi
 
 A third run, at 0.12 core, gave **68%**, and there the cores were half idle. After the return, five replicas answered about 2,200 calls a second, where the two survivors had answered 2,700. The survivors' query threads
 had about the same time as before, and the cold ones' a quarter of their quota. We have not found where the answers went. The capacity had also fallen from 11,600 to 5,200 during that run's surge, which gave 127% of their mean.
+
+Two more runs had five replicas of 0.2 core and no trained cache, on a machine whose load was 40 to 70. The second shared eight of its cores with other work.
+
+| Cores; the client's threads | The surge | The restart's worst 10 s | Failed from 15 s after the return |
+| --- | --- | --- | --- |
+| 4; 1 | **54%**, though the gateway answered 99% | **45%** | 45,217 |
+| 12; 3 | 87% | **78%** | 15,979 |
+
+The first run's low point was again when three JVMs started. In the second it came before the return, and answers never fell below the survivors' rate afterwards. So we did not see answers go missing again.
+Each thread's time was sampled there. In the 10 s after the kill, a survivor gave its queries 53 to 61% of its quota and its compilers 15%, and queries got 80% only a minute later.
+A returning replica gave its queries 30% for 15 s, and 50% after 25 s, when the fleet carried the load again. That is 5 s of a whole core.
 
 ## Calls for old history
 

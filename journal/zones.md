@@ -31,6 +31,9 @@ A third of the fleet is not "the last few", so every block gave it the long grac
 
 Benching a slow zone as a whole would be simpler, but would shed a third of the fleet when a fifth of one zone is late. Probation for each replica was not enough, since one that drops out returns with a clean record.
 
+On real machines, the replicas of a returning zone were benched every 13 s. Each passed its 10 s on time with no queries, and was then late under them. One that has passed is now out for only 3 s,
+unless it is late on the bench too. A simulated zone that is late whenever it serves then served 18 of 50 blocks, against 9, and a lossy zone's lag did not change. The benching itself remains.
+
 The first fault run then showed what the simulation could not. With one zone 200 ms away, replicas of **all** zones refused history about 3,900 times in 10 s. A search that the near owners could not finish
 waited for the far one, and its silence was taken for overload. Now a zone that mostly does not serve is not asked, and one prompt owner shows that the fleet is not overloaded.
 The same script then had 85 such refusals in all, against 4,594. The two changes were not run apart.
@@ -92,3 +95,15 @@ The replicas used to see all of the machine's cores, and so had 32 query threads
 
 The second group was unwell before any fault: tip lag was 1 to 2 s, and 32 to 61% of the answers' bytes crossed zones, against under 6% in the first. The machine's load reached 144, and some replicas may have
 shared their quota with another benchmark's. So half of capacity is not shown to pass. A return with empty disks also starts seven JVMs on those four cores.
+
+One later run, of `1ea9226e`, had 0.2 cores and 10,200 requests/s, which was half of the capacity. It had the same four cores, and every answer was right.
+With no fault, 1.8 to 2.4 copies of a block and under 4% of the answers' bytes crossed zones.
+
+| The zone | Calm | The loss | Away | Its return | Failed |
+| --- | --- | --- | --- | --- | --- |
+| Silent | 77 | 90 | 64 | 1,212 | 0 |
+| Silent, harsh client | 72 | 60 | 65 | 214 | 0 |
+| Lossy | 62 | 86 | 75 | 138 | 0 |
+| Returns with empty disks | 49 | 44 | 30 | failed | **47%** of the return's 30 s |
+
+So the loss passes at half of the capacity. In the empty return the client began 93% of its requests late, so that figure cannot tell the fleet from the rig.
