@@ -88,6 +88,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Cold reads](cold-reads.md) | The loop reads only the page cache, and hands over the one query that would wait. |
 | [The cost of old history](cost-of-old-history.md) | Filters in memory and a signer of our own took a tenth to a third off a call. Training must run what production runs. |
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
+| [Sealing on a full core](sealing-on-a-full-core.md) | At a low priority it got 1% of the core and stood still. It now has that of queries, and paces itself. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
 | [Starting on one core](starting-on-one-core.md) | A replica warmed up on a built-in ledger while it caught up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
 | [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. [A short one](bugs/serving/cold-start-refuses-late.md), for restarts with no leader, was undone too. |

@@ -30,7 +30,7 @@ On 45 real machines, merges did show in the waits. A zone returned at the peak, 
 merge of 2,048 blocks ran unpaced: at the usual load the p99 rose from 95 ms to between 200 and 1,300.
 
 A merge now waits for up to five minutes while its replica is catching up or the machine is under 20% idle. An overdue one runs then, but keeps its pace, and a replica that is catching up cuts at its usual pace too.
-That has not been measured, and why sealing stood still for minutes was not found.
+That has not been measured. Sealing had stood still [for its low priority](sealing-on-a-full-core.md).
 
 ## Second copies
 
@@ -65,6 +65,9 @@ Two more options were left. Sending a block's query to its header's owner would 
 Eight replicas with 300 MB and two hosts held 34,560 blocks of 50 KB, beside a young fleet of ten on the same four cores, each at 300 requests/s. In three turns of 40 s the p99s were 38.7, 34.1 and 32.6 ms, against 40.5, 34.8 and 27.3.
 The replicas' reads of the archive were about as many as their merges explain. Both hosts were then killed, and none of 12,019 requests failed or was wrong.
 But the p99 only rose to 35 ms then, so thirty JVMs on four cores hide most of the difference.
+
+A later run of `6d60a9f8` had those cores to itself. The p99 of each 5 s was 4.5 to 13 ms with the hosts, and the archive counted no read of an index. Once they were killed it was 56 to 61 ms.
+No request failed in the 70 s before we had to stop the run. It had no young fleet beside it.
 
 ## Left as they are
 
