@@ -33,6 +33,8 @@ Parity reads eight blocks at once and not four, and a busy replica scrubs its di
 | Segments sealed | 1 | 5 |
 | Most unsealed blocks | 213 | 99 |
 
+On 400 real machines that were overloaded for most of a run, ten segments were then sealed. At its end 386 replicas had 59 unsealed blocks, and the worst had 127.
+
 ## The price
 
 An old and a new replica served one fleet with 12 MB blocks, at 9,000 requests/s each, which took two thirds of their cores. This is one run on a noisy machine, where a p99 of 40 ms also came with no sealing.
@@ -59,5 +61,5 @@ The pauses are nearly gone. A saving of processor time is within the noise.
 
 ## Left
 
-Parity follows the cut, and the next segment waits for both. With a tenth of a core, parity alone takes about the minute that a full-size segment lasts. So by calculation a fleet that stays full can still fall behind, slowly.
+Parity follows the cut, and the next segment waits for both. With a tenth of a core, parity alone takes about the minute that a full-size segment lasts. So by calculation a fleet that stays full can still fall behind, slowly. No run has shown it.
 The next thing to try is to let different replicas write the parity of successive segments at once.
