@@ -57,3 +57,6 @@ At 367.122 days, with seven periods of hashes waiting and the eighth nearly comp
 A dozen real replicas over a year, at 600 requests/s on four shared cores, answered all 107,681 requests rightly while one was killed, one paused and one wiped. The p99 was 90 ms, at 25 ms a read.
 The archive's counts showed two wastes that the stores alone had not. Gateways hedged calls that only waited for the archive, which made half as many reads again. And the check that
 a posted block is new read every run of headers. Both have since been changed.
+
+Two runs just before release 0.7.0 had the same faults, with 100 KB blocks on four cores. No answer was wrong. At 600 requests/s none of 107,893 measured requests failed, but 1,611 did in the warm-up, while all those JVMs were cold.
+At 300 requests/s none of 53,942 failed, nor any in the warm-up.

@@ -28,10 +28,10 @@ Our first attempt kept nice 9, and handed the task to a second thread at nice 0 
 So the priority is fixed, and the pace changes within a step. A cut takes a quarter of the core, a tenth while the machine is under 20% idle, and all it can get after 40 s or when it is overdue.
 Parity reads eight blocks at once and not four, and a busy replica scrubs its disk at a tenth of the usual rate. Those two were not measured alone.
 
-| Beside seven loops, 3 MB every 500 ms for 100 s | Before | After |
+| Beside seven loops, 3 MB every 500 ms for 100 s, three times side by side | Before | After |
 | --- | --- | --- |
-| Segments sealed | 1 | 5 |
-| Most unsealed blocks | 213 | 99 |
+| Segments sealed | 1, 0, 0 | 5, 4, 4 |
+| Unsealed blocks at the end | 194, 225, 225 | 42, 77, 78 |
 
 On 400 real machines that were overloaded for most of a run, ten segments were then sealed. At its end 386 replicas had 59 unsealed blocks, and the worst had 127.
 
