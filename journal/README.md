@@ -157,7 +157,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |
-| [The check of 0.7.0](independent-check-0.7.md) | An incomplete check by a separate model. None of 46,000 answers differed from its ledger, but a clone's folder can stop a fleet. |
+| [The check of 0.7.0](independent-check-0.7.md) | A separate model checked over a million answers under faults, and found two bugs. Losing every feed can still split a burst. |
 | [Contradictions in the manual](contradictions.md) | Where two pages of 0.5.0 disagreed, and whether the page or the product was mended. |
 | [Two more Ethereum clients](second-clients.md) | The follower against EthereumJS and Hardhat, through adapters. No balance or nonce differed. |
 
