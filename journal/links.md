@@ -56,6 +56,17 @@ A ping that took over 25 ms was at first repeated at once. With 400 replicas and
 a ping, they would send it 4,000 a second, more than a small host can answer, so it would stay slow. Repeats now back off to one a second, and a gateway does not ping
 while the replica may be gathering answers. In return, a replica that was slow for long is second choice for up to a second more. These figures are computed, not measured.
 
+Among 400 full replicas a call took 3.8 packets with data, where two would do. By the code, a call for old history adds a notice that it waits, a ping if that is 20 ms late, and a ping for each 80 ms of its wait.
+Ninety links' idle pings add about 0.35. A trial made those times 60 and 250 ms, and idle pings three times as rare, while a replica has no time to spare. It was not kept, since it did worse in `bench/zone-loss` at 10,200 requests/s:
+
+| Two runs each, alternating | Capacity, requests/s | p99 in calm, ms | In the loss |
+| --- | --- | --- | --- |
+| As built | 20,400; 23,000 | 77; 48 | 90; 63 |
+| Fewer pings | 7,500; 17,600 | 358; 194 | 209; 79 |
+
+The machine's load was 145 in the trial's first run, so some or all of that may be noise. Packets are cheap on one machine, so only small hosts could show a gain.
+Our guess at a real cost is that a ping's reply also shows which calls have been read, and without it a link seems to be behind.
+
 ## Streams
 
 The old gateway relayed a replica's event stream byte for byte, which no poll can prove. A stream is now a series of ordinary queries,
