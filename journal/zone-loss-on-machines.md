@@ -119,4 +119,9 @@ That limit protects sealing from queries at a slow archive, so it cannot simply 
 The product now gives queries as many turns as the archive has lately finished in 0.4 s, from 32 to 256, so a stalled archive still leaves room for sealing. It also puts merges off on busy replicas, and
 earns that delay back only by quiet time. Neither change has been measured under load.
 
-The run with 400 replicas has not been made. The four runs took 185 core-hours.
+The four runs took 185 core-hours.
+
+## The question at full size
+
+Do 400 replicas behave as 45 do, when each has links from 48 gateways, a smaller share of history, and 133 peers that fall silent together?
+A sixteenth of the fleet runs first, to check the rig and the size of a client's host.
