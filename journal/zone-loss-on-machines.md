@@ -125,3 +125,7 @@ The four runs took 185 core-hours.
 
 Do 400 replicas behave as 45 do, when each has links from 48 gateways, a smaller share of history, and 133 peers that fall silent together?
 A sixteenth of the fleet runs first, to check the rig and the size of a client's host.
+
+## The question after it
+
+Which priority lets imports keep up on hosts that packets and queries fill? One machine has no such packets. 45 replicas with 90 links each are the smallest fleet that does.
