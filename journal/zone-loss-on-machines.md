@@ -83,8 +83,24 @@ The checker called P1 broken for one block that "was never published". It is the
 
 ## The third run: emptier disks, and still a miss
 
-This is `ec3d4c48`. [Performance](../docs/performance.md#small-machines) has its periods. It is kinder than the second in three ways: about 700 blocks waited for a fold in place of 1,800, which
+This is `ec3d4c48`. A bare server beside it had a p99 of 6.5 ms. It is kinder than the second in three ways: about 700 blocks waited for a fold in place of 1,800, which
 is as 400 replicas stand in the middle of a period; no large merge came; and no client asked the replicas directly. So its fewer searches are not all the code's doing.
+
+| Period | p99; in the worst 10 s | Failed | p99 of requests that need no archive | Tip lag, p50 |
+| --- | --- | --- | --- | --- |
+| The usual load | 165; 393 ms | 1 of 2.4 million | 41 ms | 0.92 s |
+| The peak | 264; 322 ms | none | 64 ms | 1.3 s |
+| **The 10 s in which a zone is lost** | infinite | **11%** | 545 ms | 1.4 s |
+| While it is away | infinite | 11% | 330 ms | 1.3 s |
+| The 80 s after it returns | 4.7 s; infinite | 0.9% | 2.9 s | 1.4 s |
+| The usual load | 451 ms; 1.1 s | 1 of 2 million | 69 ms | 0.98 s |
+| A second peak | 4.1 s; infinite | 0.5% | 1.7 s | 1.5 s |
+| A zone is lost; is away | infinite | 11%; 20% | 1.6; 1.7 s | 1.5; 1.3 s |
+| The 90 s after it returns with empty disks | infinite | 18% | infinite | 1.7 s |
+| The usual load | 3.0 s; infinite | 0.3% | 3.9 s | 1.8 s |
+| The 70 s after 60% of the replicas are killed for 20 s | infinite | 17% | infinite | 1.8 s |
+
+A post took 1.0 to 1.3 s, and a bare relay at the same pace took 0.89 s. None of 24.6 million answers was wrong or out of order. `tipfleet check` finds P1, P2, P4 and P5 kept. It finds **P3 broken**, since 68 attempts in the overloads waited over 2 s.
 
 The loss still failed a tenth of the requests, and **it was not only a lack of processor time**. Failures came in two spells, in the first 5 s and from 15 to 40 s. Between and after those, under 1% failed.
 In 20 s that began 25 s after the loss, the survivors refused 186 calls a second each with `history_unavailable`, and those with the most idle time refused the most: about 400 a second at 10 to 17% idle, and none when full.
@@ -106,7 +122,7 @@ The p99 stayed above 1.7 s, so more turns would not meet the target: the hosts a
 
 That limit protects sealing from queries at a slow archive, so it cannot simply be raised. It should probably give way to the limit on old calls.
 
-## What is left
+## What was left after four runs
 
 | Problem | What has been tried |
 | --- | --- |
@@ -125,6 +141,40 @@ The four runs took 185 core-hours.
 
 Do 400 replicas behave as 45 do, when each has links from 48 gateways, a smaller share of history, and 133 peers that fall silent together?
 A sixteenth of the fleet runs first, to check the rig and the size of a client's host.
+
+## The rehearsal: nothing was sealed
+
+This is `69c8e6f4`, on 24 replicas. So few disks hold little history, the four hosts of the archive were 90% busy, and the hypervisor took a fifth of each replica's core.
+It failed 2.4% at the usual load and 44% in the loss. It showed that the archive needed more hosts, and one bug: **no block was sealed in six minutes**, since sealing's low priority left it 1 to 2% of a full core.
+Sealing got the priority of queries before the large run, and kept up there.
+
+## 400 replicas: no
+
+This is `495932a3`. [Performance](../docs/performance.md#small-machines) has its periods. At most 500 machines were to be had, so there were 30 gateways with three threads each, in place of 48 with two. The archive's 38 hosts were 16% busy.
+
+We expected the usual load to be easy, as with 45 replicas, and the loss to fail. But the replicas' hosts were 78% full at the usual load, stolen time included.
+Then the tip waited 3.9 s for one block, for a reason that we did not find, and 126 replicas were benched within 2 s. Our first guess was the first seal, but that came ten blocks later.
+The fleet never recovered. The median wait stayed above the 250 ms after which a client asks again, so the gateways got 2.2 attempts for each request.
+
+These are means of 40 replicas and three gateways, over a minute at the usual load, after the collapse:
+
+| | 45 replicas, third run, at the peak | 400 replicas |
+| --- | --- | --- |
+| Calls that a replica answered each second; refused | 620; none | 405; 109 |
+| Links from gateways to each replica | 12 | 90 |
+| Packets on those links, for each call | 1.7 | about 7, on one replica at the peak |
+| All packets of a replica, each second | | 5,860 |
+| Searches at other replicas, for each answer | 0.18 | 0.18 |
+| Reads of the archive, for each answer | 0.43 | 0.34 |
+| Bytes on links that crossed zones | | 66% |
+
+**Old history costs no more at this size, but the links do.** A link with six calls a second shares no packet between calls, and each packet gets an acknowledgement of its own.
+Spilling over to zones that are as full makes every link three times thinner. Fewer and fuller links are the next thing to try: one for each gateway in place of each thread, and none to other zones while those are full too.
+
+Imports starved as sealing had. The relay's thread got 6% of a core, a block took 19 s to arrive, and replicas were benched 10,375 times.
+
+Five clients' records were too large to be fetched with the rest, and we noticed only after the machines were gone. The one of them whose log we saw failed more requests than the ten, so the table is probably too kind.
+The fleet was not shrunk towards 240, since the target did not hold at 400. With the fast ledger's run, this took 561 core-hours.
 
 ## The question after it
 
