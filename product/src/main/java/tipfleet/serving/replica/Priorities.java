@@ -7,13 +7,12 @@ import tipfleet.storage.store.Upkeep;
 /**
  * How a replica's threads share one core. Queries and renewals run at nice 0, whose weight is 1024.
  *
- * <p>A block is a burst of work. At equal priority it takes half the core, and queries that need more than the other half
- * queue up for as long as it lasts. At these weights, with a merge running too, queries keep two thirds of the core.
- * When one thread of them saturates it, each kind of background work still gets the tenth or so that full-size blocks need.
+ * <p>Queries of old history and the kernel's work on packets keep several threads runnable. Imports need nearly the weight of
+ * one of those, or a full replica falls behind the ledger. Merges can wait for a quiet spell.
  */
 public final class Priorities {
-    /** Weight 215. */
-    static final int IMPORT_NICE = 7;
+    /** Weight 820. */
+    static final int IMPORT_NICE = 1;
 
     /** Weight 137. */
     static final int MERGE_NICE = 9;
@@ -23,7 +22,7 @@ public final class Priorities {
 
     private Priorities() {}
 
-    /** Queries of old history keep several threads runnable. Beside those, a merge's weight is 2% of the core, and sealing needs more. */
+    /** A merge's weight is 2% of a full core, and sealing needs more. */
     static int niceOf(Upkeep.Task task) {
         return task.name().equals(Upkeep.SEAL) ? 0 : MERGE_NICE;
     }
