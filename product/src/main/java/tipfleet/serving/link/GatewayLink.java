@@ -45,7 +45,7 @@ import tipfleet.serving.http.Upgrade;
  * the last, so small answers pass it.
  */
 final class GatewayLink extends LinkFrames.Reader {
-    /** A gateway pings at least every 3 s. */
+    /** A gateway pings every second. */
     private static final long SILENCE_SECONDS = 10;
 
     private static final int USUAL_ANSWER_BYTES = 4096;

@@ -1,26 +1,17 @@
 package tipfleet.serving.link;
 
-import static tipfleet.protocol.Timing.MILLISECOND;
-
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /** What one connection shows a gateway of how promptly its replica replies. Pure. */
 final class LinkTimes {
-    /**
-     * How long a replica is left alone.
-     *
-     * @param owedNanos while it owes a reply, beyond the time for which it may keep one
-     * @param elsewhereNanos while a call waits for an owner or the archive
-     * @param slowPingNanos a link whose last ping took longer is slow or lossy, and is pinged again until it is not
-     * @param idlePeriods while all is well, in the caller's periods
-     */
-    private record Patience(long owedNanos, long elsewhereNanos, long slowPingNanos, int idlePeriods) {}
+    /** A link whose last ping took longer is slow or lossy, though it is idle. It is pinged again until it is not. */
+    private static final long SLOW_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** It outlasts two reads of the archive. Pings during those would take more packets than the call does. */
-    private static final Patience USUAL = new Patience(5 * MILLISECOND, 80 * MILLISECOND, 25 * MILLISECOND, 1);
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** For a replica that has said that it has no time to spare. It is always a little late, and pings would be a large part of why. */
-    private static final Patience STARVED = new Patience(45 * MILLISECOND, 250 * MILLISECOND, 60 * MILLISECOND, 3);
+    /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
+    private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -50,10 +41,7 @@ final class LinkTimes {
     /** How long the replica may keep a reply, to share a packet. A ping within that time would only undo the saving. */
     private long gatheringNanos;
 
-    private Patience patience = USUAL;
-
     void setGathering(long nanos) {
-        patience = nanos > PacketRate.MAX_TICKS * LinkPacer.TICK_NANOS ? STARVED : USUAL;
         gatheringNanos = nanos;
     }
 
@@ -83,14 +71,13 @@ final class LinkTimes {
     }
 
     boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
-        return nowNanos - heardNanos
-                > (waitsElsewhere ? patience.elsewhereNanos() : patience.owedNanos() + gatheringNanos);
+        return nowNanos - heardNanos > (waitsElsewhere ? ELSEWHERE_NANOS : PROBE_NANOS + gatheringNanos);
     }
 
     boolean needsPing(long nowNanos, long everyNanos) {
-        return owedNanos(nowNanos) > patience.owedNanos() + gatheringNanos
+        return owedNanos(nowNanos) > PROBE_NANOS + gatheringNanos
                 || mayHaveRecovered(nowNanos)
-                || nowNanos - pingedNanos > everyNanos * (slowPingNanos > 0 ? 1 : patience.idlePeriods());
+                || nowNanos - pingedNanos > everyNanos;
     }
 
     /**
@@ -139,7 +126,7 @@ final class LinkTimes {
             long tookNanos = heardNanos - pingedNanos;
             firstSlowNanos = slowPingNanos == 0 ? heardNanos : firstSlowNanos;
             lastSlowNanos = heardNanos;
-            slowPingNanos = tookNanos > patience.slowPingNanos() ? tookNanos : 0;
+            slowPingNanos = tookNanos > SLOW_PING_NANOS ? tookNanos : 0;
             roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos);
         }
     }

@@ -47,51 +47,14 @@ class LinkTimesTest {
     @Test
     void replicaIsNotPingedWhileItMayBeGatheringAnswers() {
         var times = new LinkTimes();
-        times.setGathering(3 * MILLISECOND);
-        times.sentCalls(1, 0);
-        times.awaitReply(0);
-
-        assertThat(times.needsPing(6 * MILLISECOND, SECOND)).isFalse();
-        assertThat(times.isQuiet(6 * MILLISECOND, false)).isFalse();
-        assertThat(times.needsPing(9 * MILLISECOND, SECOND)).isTrue();
-        assertThat(times.isQuiet(9 * MILLISECOND, false)).isTrue();
-    }
-
-    @Test
-    void starvedReplicaIsNotPingedDuringAnOrdinaryCallForOldHistory() {
-        LinkTimes times = starvedWithACall();
-
-        assertThat(times.needsPing(40 * MILLISECOND, SECOND)).isFalse();
-        assertThat(times.isQuiet(40 * MILLISECOND, false)).isFalse();
-        times.heard(40 * MILLISECOND);
-        times.reached(1);
-
-        assertThat(times.isQuiet(220 * MILLISECOND, true)).isFalse();
-        assertThat(times.needsPing(2 * SECOND, SECOND)).isFalse();
-        assertThat(times.needsPing(4 * SECOND, SECOND)).isTrue();
-    }
-
-    @Test
-    void starvedReplicaIsPingedWellBeforeItWouldBeTakenForDead() {
-        assertThat(starvedWithACall().needsPing(ReplicaLink.DEAD_SILENCE_NANOS / 2, SECOND))
-                .isTrue();
-    }
-
-    @Test
-    void starvedReplicasPingIsRepeatedOnlyIfItWasSlowEvenForSuchAMachine() {
-        LinkTimes times = starvedWithACall();
-
-        assertThat(times.needsPing(ping(times, 0, 40 * MILLISECOND), SECOND)).isFalse();
-        assertThat(times.needsPing(ping(times, SECOND, 100 * MILLISECOND), SECOND))
-                .isTrue();
-    }
-
-    private static LinkTimes starvedWithACall() {
-        var times = new LinkTimes();
         times.setGathering(15 * MILLISECOND);
         times.sentCalls(1, 0);
         times.awaitReply(0);
-        return times;
+
+        assertThat(times.needsPing(18 * MILLISECOND, SECOND)).isFalse();
+        assertThat(times.isQuiet(18 * MILLISECOND, false)).isFalse();
+        assertThat(times.needsPing(21 * MILLISECOND, SECOND)).isTrue();
+        assertThat(times.isQuiet(21 * MILLISECOND, false)).isTrue();
     }
 
     /** Returns when the reply came. */
