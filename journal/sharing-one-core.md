@@ -94,3 +94,7 @@ host kept the machine's cores waiting for 23 s, against under 2 s in the others.
 The longest tip lags got worse in every pair, and one run lost a replica for a few seconds. We did not find out why. `e0ae363` paced
 incoming blocks whenever it saw stalls, and a shared machine's median lag had gone from 140 to 740 ms when that came in. `13f185a` narrowed the
 rule afterwards, and has not been timed this way.
+
+## On full machines
+
+With a year of history, nice 7 left imports too little of a full core. They now run at nice 1; [the runs on real machines](zone-loss-on-machines.md#45-replicas-with-90-links-the-same-collapse) have the numbers.

@@ -77,7 +77,7 @@ The first column is of one replica, and the others are means of all. Before the 
 | 60% killed, for 100 s | | 17% | 1.3% failed |
 
 The new limit throttled too hard. A replica that refused 1,200 calls a second made 110 reads of the archive, and one that refused 150 made 450.
-Sealing fell 111 blocks behind, and stood still for minutes. We did not find why. Live heaps reached 600 MB, so the caches of indexes moved off the heap.
+Sealing fell 111 blocks behind, and stood still for minutes. We found [why](sealing-on-a-full-core.md) only later. Live heaps reached 600 MB, so the caches of indexes moved off the heap.
 
 The checker called P1 broken for one block that "was never published". It is the parent of the first block in the publisher's record. An earlier publisher, which kept no record, had posted it for the single rates.
 
@@ -179,3 +179,38 @@ The fleet was not shrunk towards 240, since the target did not hold at 400. With
 ## The question after it
 
 Which priority lets imports keep up on hosts that packets and queries fill? One machine has no such packets. 45 replicas with 90 links each are the smallest fleet that does.
+
+## 45 replicas with 90 links: the same collapse
+
+This is `495932a3` again, with six gateways of 15 threads. **It collapsed at the usual load, as the 400 had**, so that failure can be studied on 161 cores. The hosts were as full, with a quarter of each core stolen.
+
+The priority of the importing threads was changed from outside, in turn, every 15 s at the usual load and every 35 s at the peak. A light client of recent keys measured each spell.
+
+| Nice | Tip lag p50 at the usual load, s | At the peak, s | Median wait at the usual load, ms | At the peak, ms |
+| --- | --- | --- | --- | --- |
+| 7 | 1.4, 3.9, 3.8 | 2.8, 2.3, 3.5 | 393, 541, 469 | 317, 367, 420 |
+| 4 | | 2.1, 1.6, 1.9 | | 334, 336, 217 |
+| 1 (**chosen**) | 1.0, 1.3, 1.6 | 1.1, 1.2, 1.4 | 627, 467, 416 | 281, 387, 422 |
+
+Nice 1 had the least lag in every turn, and the waits did not tell the levels apart. It has not been run on 400, where a block passes more relays and the lag was 25 s.
+
+[Nice 7 was chosen](sharing-one-core.md) for the waits of a fast core at 10,000 requests/s. `tipfleet bench cost --only waits`, alternately, now gives a p99 in the worst 10 s of 6.0, 4.1 and 6.8 ms at nice 7, and 9.8, 5.1 and 4.3 ms at nice 1.
+The medians were 0.54, 0.52 and 0.71 ms against 1.04, 0.69 and 0.50. That machine's host was busy, so a small cost is neither shown nor ruled out. A moving tip is a promise, and goes first.
+
+Then only the gateways were restarted, over the same replicas, whose imports stayed at nice 4. These are single runs of two minutes with 30 s of peak, as one of the two clients saw them:
+
+| Links to each replica | Median wait | Failed | After the peak |
+| --- | --- | --- | --- |
+| 12 | 86 ms | 5%, nearly all at the peak | recovered within 10 s |
+| 90, with fewer pings to a starved replica (`27c02e6a`) | 655 ms | 26% | stayed overloaded |
+| 90 | 461 ms | 17% | stayed overloaded |
+
+So the number of links decides whether the fleet recovers, and fewer pings are no cure. Even with 12 links this fleet did worse than the third run, which carried the peak with none failed.
+We did not find whether the hosts, the earlier overload or the code made that difference. These runs took 64 core-hours.
+
+## What to try next
+
+- One link from each gateway to a replica, in place of one from each thread.
+- `ShareDealer` gives a saturated gateway more cells in every zone, so it adds links just when packets are scarcest. One gateway of the large run had links to all 400 replicas.
+- An overloaded gateway's median wait should fall below a client's 250 ms, or second attempts keep the overload up.
+- The third run's code beside today's, on the same hosts.

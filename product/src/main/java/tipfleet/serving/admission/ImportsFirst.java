@@ -15,8 +15,8 @@ import tipfleet.protocol.Timing;
 /**
  * Keeps queries from making a replica so late with a block that it is benched. Any thread may use it.
  *
- * <p>Imports run at a low priority, so that an ordinary block delays no query. But then clients that saturate the core
- * leave them a sixth of it, and a fork of seven blocks takes longer than the fleet waits. A thread cannot raise its
+ * <p>Clients that saturate the core leave imports under half of it, and less if many threads are runnable.
+ * Then a fork of seven blocks can take longer than the fleet waits. A thread cannot raise its
  * priority without privileges. So query threads sleep instead, for as long as it takes to keep them to a share of the cores.
  * Below that share they lose nothing.
  */
