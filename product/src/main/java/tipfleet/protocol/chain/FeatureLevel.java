@@ -11,8 +11,11 @@ public final class FeatureLevel {
     /** Release 0.7.0. */
     public static final int ONE = 1;
 
+    /** Release 0.8.0. */
+    public static final int TWO = 2;
+
     /** The highest that this release can work at. */
-    public static final int SUPPORTED = ONE;
+    public static final int SUPPORTED = TWO;
 
     private FeatureLevel() {}
 }
