@@ -4,6 +4,7 @@
 
 **Usual causes:** Queues and buffers without bounds, and deadlines that counted the server's own pauses against the client.
 
+- [One client's pages took old history from every other client](archive-turns-ignore-clients.md)
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](buffered-pipe-holds-dead-branch.md)
 - [A WebSocket client that read steadily was dropped as silent](busy-websocket-dropped.md)
 - [ethers' poller threw at a shortening fork, and a send's fate can be unknown](client-failures.md)
@@ -20,6 +21,7 @@
 - [The gateway refused a costly call whose replica died or stalled after its first second](gateway-drops-costly-call.md)
 - [One replica without the archive failed a quarter of old JSON-RPC calls at the gateway](gateway-keeps-replica-without-archive.md)
 - [With no fault, the gateway refused large pages that every replica would answer](gateway-refuses-large-pages.md)
+- [A greedy client starved one address in 32](greedy-client-starves-its-lane.md)
 - [A client that closed its sending side got a body that stopped short](half-closed-client-gets-cut-answer.md)
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)

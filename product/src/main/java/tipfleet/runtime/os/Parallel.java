@@ -2,6 +2,7 @@ package tipfleet.runtime.os;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -34,12 +35,13 @@ public final class Parallel {
 
     private Parallel() {}
 
-    /** Starts the call on a virtual thread. */
+    /** Starts the call on a virtual thread, for the same {@link CurrentClient}. */
     public static <T, R> CompletableFuture<R> start(T item, Call<T, R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
+        InetAddress client = CurrentClient.get();
         Thread.startVirtualThread(() -> {
             try {
-                result.complete(call.with(item));
+                result.complete(CurrentClient.callAs(client, () -> call.with(item)));
             } catch (IOException | RuntimeException e) {
                 result.completeExceptionally(e);
             }

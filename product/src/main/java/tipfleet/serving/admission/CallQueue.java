@@ -4,7 +4,9 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.query.CostClass;
@@ -13,8 +15,9 @@ import tipfleet.serving.query.CostClass;
  * The rule of admission, for calls that cannot start at once: which goes next, and which are refused. Pure; one thread owns it.
  *
  * <ul>
- *   <li><b>Client and cost.</b> Each client has a lane for each cost class. The lanes take turns, and a turn is worth 16
- *       look-ups, 4 pages or 1 scan. So whoever asks for little gets all of it, and nobody gets nothing.
+ *   <li><b>Client and cost.</b> A client with more than a few calls of one cost class has a lane for them. The others' calls share
+ *       lanes. The lanes take turns, and a turn is worth 16 look-ups, 4 pages or 1 scan. So whoever asks for little gets all of it,
+ *       and nobody gets nothing.
  *   <li><b>Deadline.</b> A call is refused when it is too late to start it. In an overload some are refused sooner, but only so
  *       many for each answer. A refusal costs half of an answer, so clients that came straight back would leave no time for answers.
  *   <li><b>Order.</b> A burst is served oldest first, which gives the shortest worst wait. A queue that stays long is an overload,
@@ -42,14 +45,21 @@ public final class CallQueue<T extends CallQueue.Entry> {
     /** Calls that were held up elsewhere, as by a pause, are still answered if the queue clears this soon. */
     static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Clients are hashed to this many groups. With a lane for each of thousands, taking turns would be oldest first again. */
+    /** Modest clients are hashed to this many groups. With a lane for each of thousands, taking turns would be oldest first again. */
     private static final int GROUP_BITS = 5;
+
+    /** One that has more calls waiting asks so often that its own lane's newest call is fresh too. */
+    private static final int MOST_SHARING = 3;
+
+    /** A call that has waited elsewhere stands behind younger ones. It is refused at most this much too late. */
+    private static final long FULL_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int CLASSES = CostClass.values().length;
 
     private final long longWaitNanos;
     private final int earlyRefusalsPerStart;
-    private final List<@Nullable Lane> lanes = new ArrayList<>(Collections.nCopies(CLASSES << GROUP_BITS, null));
+    private final Map<Asker, Flow> flows = new HashMap<>();
+    private final List<@Nullable Lane> sharedLanes = new ArrayList<>(Collections.nCopies(CLASSES << GROUP_BITS, null));
 
     /** The lanes that have calls. It is the first one's turn. */
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
@@ -58,12 +68,15 @@ public final class CallQueue<T extends CallQueue.Entry> {
     private int usedOfTurn;
     private int earlyRefusals;
     private long standingSinceNanos;
+    private long fullPassNanos;
     private boolean overloaded;
 
     /** When the queue last looked as {@link #overloaded} says. */
     private long agreedNanos;
 
-    private record Place<T>(T entry, long sinceNanos) {}
+    private record Asker(InetAddress client, CostClass cost) {}
+
+    private record Place<T extends Entry>(T entry, long sinceNanos, CallQueue<T>.Flow flow) {}
 
     /**
      * @param longWaitNanos the queue is long while a call has been in it for longer
@@ -89,13 +102,18 @@ public final class CallQueue<T extends CallQueue.Entry> {
     public void add(T entry, long nowNanos) {
         if (size++ == 0) {
             standingSinceNanos = nowNanos;
+            fullPassNanos = nowNanos;
             observe(false, nowNanos);
         }
-        Lane lane = laneOf(entry);
+        Flow flow = flows.computeIfAbsent(new Asker(entry.client(), entry.cost()), Flow::new);
+        if (++flow.calls > MOST_SHARING && flow.shares) {
+            flow.takeOwnLane();
+        }
+        Lane lane = flow.lane;
         if (lane.places.isEmpty()) {
             turns.add(lane);
         }
-        lane.places.add(new Place<>(entry, nowNanos));
+        lane.places.add(new Place<>(entry, nowNanos, flow));
     }
 
     /** Takes the call that should start now. The queue must not be empty. */
@@ -103,6 +121,7 @@ public final class CallQueue<T extends CallQueue.Entry> {
         Lane lane = turns.element();
         Place<T> place = overloaded ? lane.places.removeLast() : lane.places.removeFirst();
         size--;
+        place.flow().left();
         earlyRefusals = overloaded ? Math.min(earlyRefusals + earlyRefusalsPerStart, size) : 0;
         if (++usedOfTurn >= lane.callsPerTurn || lane.places.isEmpty()) {
             usedOfTurn = 0;
@@ -126,19 +145,25 @@ public final class CallQueue<T extends CallQueue.Entry> {
         }
         List<T> expired = new ArrayList<>();
         boolean isLong = false;
+        boolean fullPass = nowNanos - fullPassNanos >= FULL_PASS_NANOS;
+        fullPassNanos = fullPass ? nowNanos : fullPassNanos;
         for (Lane lane : turns) {
-            while (!lane.places.isEmpty()) {
-                Place<T> oldest = lane.places.element();
-                boolean waitedLong = nowNanos - oldest.sinceNanos() > longWaitNanos;
+            for (var places = lane.places.iterator(); places.hasNext(); ) {
+                Place<T> place = places.next();
+                boolean waitedLong = nowNanos - place.sinceNanos() > longWaitNanos;
                 isLong |= waitedLong;
-                if (isTooLate(oldest.entry(), nowNanos)) {
-                    overloaded |= waitedLong;
+                if (isTooLate(place.entry(), nowNanos)) {
+                    overloaded |= waitedLong && place.equals(lane.places.peek());
                 } else if (waitedLong && earlyRefusals > 0) {
                     earlyRefusals--;
+                } else if (fullPass) {
+                    continue;
                 } else {
                     break;
                 }
-                expired.add(lane.places.remove().entry());
+                places.remove();
+                place.flow().left();
+                expired.add(place.entry());
             }
         }
         turns.removeIf(lane -> lane.places.isEmpty());
@@ -155,15 +180,45 @@ public final class CallQueue<T extends CallQueue.Entry> {
     }
 
     @SuppressWarnings("EnumOrdinal") // A table that lives and dies with this process.
-    private Lane laneOf(T entry) {
-        int group = (entry.client().hashCode() * 0x9E3779B9) >>> (Integer.SIZE - GROUP_BITS);
-        int at = group * CLASSES + entry.cost().ordinal();
-        Lane lane = lanes.get(at);
+    private Lane sharedLaneOf(Asker asker) {
+        int group = (asker.client().hashCode() * 0x9E3779B9) >>> (Integer.SIZE - GROUP_BITS);
+        int at = group * CLASSES + asker.cost().ordinal();
+        Lane lane = sharedLanes.get(at);
         if (lane == null) {
-            lane = new Lane(entry.cost());
-            lanes.set(at, lane);
+            lane = new Lane(asker.cost());
+            sharedLanes.set(at, lane);
         }
         return lane;
+    }
+
+    /** One client's waiting calls of one cost class, which are all in one lane. */
+    private final class Flow {
+        final Asker asker;
+        Lane lane;
+        boolean shares = true;
+        int calls;
+
+        Flow(Asker asker) {
+            this.asker = asker;
+            lane = sharedLaneOf(asker);
+        }
+
+        void takeOwnLane() {
+            Lane own = new Lane(asker.cost());
+            lane.places.removeIf(place -> place.flow().equals(this) && own.places.add(place));
+            if (lane.places.isEmpty()) {
+                turns.remove(lane);
+            }
+            turns.add(own);
+            lane = own;
+            shares = false;
+        }
+
+        void left() {
+            if (--calls == 0) {
+                flows.remove(asker);
+            }
+        }
     }
 
     private final class Lane {

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import tipfleet.runtime.net.FairBudget;
+import tipfleet.runtime.os.FairTurns;
 
 /** Threads for work that may be too long for an event loop, with a bounded backlog. Clients share both fairly. */
 public final class Workers {

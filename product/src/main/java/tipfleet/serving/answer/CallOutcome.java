@@ -3,6 +3,7 @@ package tipfleet.serving.answer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.PassedBlocks;
+import tipfleet.runtime.os.CurrentClient;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -24,7 +25,7 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
     /** It has no effects, so it may be given up at any read, and run again. The body may belong to {@code bodies}. */
     static CallOutcome of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
         try {
-            return run(call, at, source, bodies);
+            return CurrentClient.callAs(call.client(), () -> run(call, at, source, bodies));
         } catch (NotIndexedException _) {
             throw new RefusalException(Refusals.INDEXING);
         }

@@ -53,9 +53,6 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A call that joins a queue at this age leaves it at most this much too late. */
-    private static final long YOUNG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** Refusals whose cause the other replicas are likely to share. Asking again only might help, as a hedge might. */
     private static final Set<String> FLEET_WIDE = Set.of(
             Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code(), Refusals.INDEXING.code());
@@ -76,8 +73,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     private @Nullable Refused lastRefusal;
     private boolean ended;
 
-    /** The link at which it waits for room. */
-    private @Nullable ReplicaLink queuedAt;
+    /** Whether it waits for room at a link. */
+    private boolean queued;
 
     private long deadlineNanos;
 
@@ -142,7 +139,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     @Override
     public void expired() {
-        queuedAt = null;
+        queued = false;
         if (needsAttempt(forwarder.nowNanos())) {
             refuse(Refusals.FLEET_FULL);
         }
@@ -150,7 +147,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     @Override
     public void leftQueue(ReplicaLink link, long nowNanos) {
-        queuedAt = null;
+        queued = false;
         if (needsAttempt(nowNanos) && recipient.isWaiting() && link.isServing(nowNanos)) {
             takeNewestTip();
             send(link, nowNanos);
@@ -203,10 +200,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     /** With no attempt that is likely to answer: asks the best replica there is, waits for one, or refuses. */
     private void retry(long nowNanos, boolean mayRepeat) {
-        if (queuedAt != null) {
-            if (queuedAt.isTooLate(this, nowNanos)) {
-                refuse(Refusals.FLEET_FULL);
-            }
+        if (queued) {
             return;
         }
         if (lastRefusal != null && lastRefusal.code().equals(TipGate.UNKNOWN_TIP)) {
@@ -235,15 +229,13 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             forwarder.budget.pay();
             forwarder.metrics.retries.inc();
         }
-        // A queue looks only at its first calls' deadlines, and one that has waited elsewhere would be behind younger
-        // ones.
-        if (extra || nowNanos - arrivedNanos > YOUNG_NANOS) {
+        if (extra) {
             forwarder.watch(this);
         }
         if (link.hasRoom()) {
             send(link, nowNanos);
         } else {
-            queuedAt = link;
+            queued = true;
             link.enqueue(this, nowNanos);
         }
     }

@@ -220,11 +220,6 @@ public final class ReplicaLink implements AutoCloseable {
         queue.waiting.add(waiter, nowNanos);
     }
 
-    /** Whether the queue would refuse that call, if it were the first. */
-    public boolean isTooLate(Waiter waiter, long nowNanos) {
-        return queue.waiting.isTooLate(waiter, nowNanos);
-    }
-
     /** Whether the replica has got as far as this call, since it has finished a later one. */
     public boolean hasPassed(int id) {
         return newestEndedId - id > 0;

@@ -1,6 +1,7 @@
 package tipfleet.serving.peer;
 
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Stalls;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.CurrentClient;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.HistoryUnavailableException;
@@ -45,10 +48,10 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
     private final Network network;
     private final EventLoop loop;
     private final LongAdder calls = new LongAdder();
+    private final FairBudget underWay = new FairBudget(MOST_UNDER_WAY);
     private final Map<String, SearchLink> links = new HashMap<>();
     private Map<String, Endpoint> endpoints = Map.of();
     private int credit = SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES;
-    private int underWay;
 
     /** A search that begins on that loop needs no other thread, so it should be one that answers queries. */
     public OwnerSearches(Network network, EventLoop loop) {
@@ -116,6 +119,7 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
     private final class Race {
         private final CompletableFuture<Findings> result = new CompletableFuture<>();
         private final List<String> unasked = new ArrayList<>();
+        private final InetAddress client = CurrentClient.get();
         private final List<String> owners;
         private final Search search;
         private Findings best;
@@ -131,11 +135,10 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
         }
 
         void start() {
-            if (underWay >= MOST_UNDER_WAY) {
+            if (!underWay.tryTake(client, 1)) {
                 refuse("too many searches are waiting for other replicas");
                 return;
             }
-            underWay++;
             owners.stream().filter(endpoints::containsKey).limit(MOST_ASKED).forEach(unasked::add);
             credit = Math.min(credit + 1, SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES);
             // Asking last those that are known to be slow costs no extra call.
@@ -213,7 +216,7 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
         }
 
         private void end() {
-            underWay--;
+            underWay.add(client, -1);
             cancelTimer();
         }
 

@@ -13,7 +13,7 @@ import tipfleet.runtime.jsonrpc.RpcEndpoint;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcResponse;
 import tipfleet.runtime.net.AnswerTooLargeException;
-import tipfleet.serving.admission.FairTurns;
+import tipfleet.runtime.os.FairTurns;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;

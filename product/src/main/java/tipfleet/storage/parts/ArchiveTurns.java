@@ -2,11 +2,12 @@ package tipfleet.storage.parts;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetAddress;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import tipfleet.runtime.os.CurrentClient;
+import tipfleet.runtime.os.FairTurns;
 import tipfleet.runtime.os.Parallel;
 
 /**
@@ -15,6 +16,7 @@ import tipfleet.runtime.os.Parallel;
  *
  * <p>The limit is what the archive has lately finished in {@link #QUEUE_SECONDS}. So it stays ahead of any load that the archive
  * answers faster than that, and leaves a full machine to the limit on old calls. Only a slow archive meets it.
+ * Clients then take turns, each thread as its {@link CurrentClient}.
  */
 public final class ArchiveTurns {
     /** Half of it, while yielding, is still more than the limit on old calls gives a whole call. */
@@ -23,10 +25,7 @@ public final class ArchiveTurns {
     private static final int LEAST = 32;
     private static final int MOST = 256;
 
-    /** A turn takes its share of these, so the limit can move while others hold theirs. */
-    private static final int PERMITS = 1 << 20;
-
-    private final Semaphore permits = new Semaphore(PERMITS, true);
+    private final FairTurns turns = new FairTurns(this::atOnce);
     private final BooleanSupplier yielding;
     private final LongSupplier clock;
     private double finishedPerSecond;
@@ -62,9 +61,9 @@ public final class ArchiveTurns {
 
     /** Does the work in its turn, and throws if that does not come in time. */
     public <R> R take(long longestWaitNanos, Work<R> work) throws IOException {
-        int weight = PERMITS / atOnce();
+        InetAddress client = CurrentClient.get();
         try {
-            if (!permits.tryAcquire(weight, longestWaitNanos, TimeUnit.NANOSECONDS)) {
+            if (!turns.tryTake(client, Duration.ofNanos(longestWaitNanos))) {
                 throw new IOException("too many queries are waiting for the archive");
             }
         } catch (InterruptedException e) {
@@ -76,13 +75,13 @@ public final class ArchiveTurns {
             count(1);
             return result;
         } finally {
-            permits.release(weight);
+            turns.release(client);
         }
     }
 
     private int atOnce() {
-        double turns = Math.max(LEAST, count(0) * QUEUE_SECONDS);
-        return (int) Math.min(MOST, yielding.getAsBoolean() ? turns / 2 : turns);
+        double places = Math.max(LEAST, count(0) * QUEUE_SECONDS);
+        return (int) Math.min(MOST, yielding.getAsBoolean() ? places / 2 : places);
     }
 
     /** Adds finished work to a rate that decays with a time constant of one second, and returns that rate. */

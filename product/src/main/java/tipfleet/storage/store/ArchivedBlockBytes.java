@@ -3,6 +3,7 @@ package tipfleet.storage.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.CurrentClient;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Deadline;
@@ -87,12 +89,17 @@ final class ArchivedBlockBytes implements ByteSource {
                 return CompletableFuture.completedFuture(cached);
             }
             long deadlineNanos = System.nanoTime() + SlowReads.timeLeft().toNanos();
+            InetAddress client = CurrentClient.get();
             return hosts.read(block, position, length)
                     .thenCompose(hosted -> hosted.isPresent()
                             ? CompletableFuture.completedFuture(hosted.get())
                             : Parallel.start(
                                     range,
-                                    _ -> turns.read(deadlineNanos, timeout -> read(block, position, length, timeout))));
+                                    _ -> CurrentClient.callAs(
+                                            client,
+                                            () -> turns.read(
+                                                    deadlineNanos,
+                                                    timeout -> read(block, position, length, timeout)))));
         }
 
         /** Only for bytes that a reader is about to check. A read ahead that nobody uses could otherwise leave damage here. */

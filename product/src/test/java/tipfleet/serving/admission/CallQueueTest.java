@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.serving.query.CostClass;
 
 class CallQueueTest {
@@ -84,6 +86,53 @@ class CallQueueTest {
         assertThat(Stream.generate(queue::next).limit(5)).anyMatch(call -> call.client.equals(WALLET));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 64})
+    void noAddressIsRefusedBesideGreedyOnes(int greedy) {
+        List<Asked> modest = new ArrayList<>();
+        for (int millis = 0; millis < 8000; millis++) {
+            for (int i = 0; i < 3; i++) {
+                if (i == 0 && millis >= 3000 && millis % 20 == 0) {
+                    modest.add(new Asked(InetAddress.ofLiteral("198.51.100." + modest.size()), CostClass.SCAN));
+                    queue.add(modest.getLast(), nowNanos);
+                }
+                add(1, InetAddress.ofLiteral("203.0.113." + (3 * millis + i) % greedy), CostClass.SCAN);
+            }
+            run(1, 0);
+        }
+        run(100, 0);
+
+        assertThat(modest.stream().filter(call -> !call.started).map(Asked::client))
+                .isEmpty();
+    }
+
+    @Test
+    void aCrowdOfAddressesIsStillServedNewestFirst() {
+        for (int call = 0; call < 30_000; call++) {
+            add(1, InetAddress.ofLiteral("10.0." + call / 256 + "." + call % 256), CostClass.SCAN);
+            run(call % 3 == 0 ? 1 : 0, 0);
+        }
+
+        assertThat(waitsMillis.stream()
+                        .skip(5000)
+                        .mapToLong(wait -> wait)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(50);
+    }
+
+    @Test
+    void aCallThatHasWaitedElsewhereIsRefusedInTimeBehindYoungerOnes() {
+        Asked old = new Asked(WALLET, CostClass.POINT);
+        nowNanos += 700 * MILLISECOND;
+        add(1000, WALLET, CostClass.POINT);
+        queue.add(old, nowNanos);
+
+        run(400, 0);
+
+        assertThat(refusedAfterMillis).hasSize(1).allMatch(wait -> wait <= 1050);
+    }
+
     @Test
     void callsThatAPauseHasMadeLateAreStillAnswered() {
         Asked late = new Asked(WALLET, CostClass.POINT);
@@ -102,7 +151,9 @@ class CallQueueTest {
             nowNanos += MILLISECOND;
             queue.expire(nowNanos);
             if (!queue.isEmpty()) {
-                waitsMillis.add(queue.next().ageMillis());
+                Asked next = queue.next();
+                next.started = true;
+                waitsMillis.add(next.ageMillis());
             }
         }
     }
@@ -117,6 +168,7 @@ class CallQueueTest {
         final long arrivedNanos = nowNanos;
         final InetAddress client;
         final CostClass cost;
+        boolean started;
 
         Asked(InetAddress client, CostClass cost) {
             this.client = client;

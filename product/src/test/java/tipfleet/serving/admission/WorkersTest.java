@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import tipfleet.runtime.os.FairTurns;
 
 class WorkersTest {
     private static final int HALF_THE_BACKLOG = 8 << 20;

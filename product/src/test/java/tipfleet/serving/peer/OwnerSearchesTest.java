@@ -3,6 +3,7 @@ package tipfleet.serving.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.CurrentClient;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.answer.SnapshotSource;
@@ -46,7 +48,8 @@ class OwnerSearchesTest {
 
     private final Resources open = new Resources();
     private final Network network = Network.loopback(Credentials.generate());
-    private final OwnerSearches searches = new OwnerSearches(network, loops().next());
+    private final EventLoop loop = loops().next();
+    private final OwnerSearches searches = new OwnerSearches(network, loop);
     private final Map<String, Endpoint> endpoints = new HashMap<>();
     private final CompletableFuture<Boolean> unstalled = new CompletableFuture<>();
 
@@ -130,6 +133,18 @@ class OwnerSearchesTest {
     }
 
     @Test
+    void aClientWithTooManySearchesUnderWayLeavesRoomForAnother() {
+        start("first", this::stall);
+        // One task of the loop asks them all, so that none can end meanwhile.
+        List<CompletableFuture<Findings>> lasts = CompletableFuture.supplyAsync(
+                        () -> List.of(lastOf(600, "192.0.2.1", BOTH), lastOf(1, "192.0.2.2", List.of())), loop)
+                .join();
+
+        assertThat(lasts.getFirst()).isCompletedExceptionally();
+        assertThat(lasts.getLast()).isCompletedWithValue(Findings.none(SEARCH));
+    }
+
+    @Test
     void besideAPromptOwnerASilentOneLeavesTheRestToTheArchiveWhateverTheBudget() {
         start("first", search -> downTo(7, search));
 
@@ -166,6 +181,15 @@ class OwnerSearchesTest {
             searches.ask(List.of("second"), SEARCH).exceptionally(_ -> null).join();
             return downTo(7, SEARCH).equals(found) && made == 1 && searches.calls() == before + 2;
         });
+    }
+
+    private CompletableFuture<Findings> lastOf(int count, String client, List<String> owners) {
+        return CurrentClient.callAs(
+                InetAddress.ofLiteral(client),
+                () -> Stream.generate(() -> searches.ask(owners, SEARCH))
+                        .limit(count)
+                        .toList()
+                        .getLast());
     }
 
     /** On a crowded machine a first handshake outlasts a search's patience. */

@@ -2,11 +2,17 @@ package tipfleet.storage.parts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.runtime.os.CurrentClient;
+import tipfleet.runtime.os.Parallel;
 
 class ArchiveTurnsTest {
     private static final long SECOND = 1_000_000_000;
@@ -22,6 +28,31 @@ class ArchiveTurnsTest {
         finish(10 * perSecond, 10 * SECOND);
 
         assertThat(takeAll()).isEqualTo(expected);
+    }
+
+    @Test
+    void aClientWhoseReadsHoldEveryTurnKeepsNoOtherWaiting() throws IOException {
+        Semaphore archive = new Semaphore(0);
+        for (int read = 0; read < 100; read++) {
+            var _ = CurrentClient.callAs(
+                    InetAddress.ofLiteral("192.0.2.1"),
+                    () -> Parallel.start(
+                            archive,
+                            _ -> turns.take(60 * SECOND, () -> {
+                                archive.acquireUninterruptibly();
+                                return "crawled";
+                            })));
+        }
+        try {
+            await().until(() -> archive.getQueueLength() == 32);
+
+            assertThat(CurrentClient.callAs(
+                            InetAddress.ofLiteral("192.0.2.2"),
+                            () -> Parallel.map(List.of("paid"), 1, item -> turns.take(0, () -> item))))
+                    .containsExactly("paid");
+        } finally {
+            archive.release(100);
+        }
     }
 
     @Test

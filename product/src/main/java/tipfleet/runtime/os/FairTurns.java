@@ -1,15 +1,16 @@
-package tipfleet.serving.admission;
+package tipfleet.runtime.os;
 
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,29 +22,34 @@ import org.jspecify.annotations.Nullable;
 public final class FairTurns {
     private static final int RESERVED_PART = 8;
 
-    private final int places;
+    private final IntSupplier places;
     private final Map<InetAddress, Integer> held = new HashMap<>();
 
     /** The client whose turn is next comes first. */
-    private final Map<InetAddress, Queue<Runnable>> waiting = new LinkedHashMap<>();
+    private final Map<InetAddress, SequencedSet<Runnable>> waiting = new LinkedHashMap<>();
 
     private int total;
 
     public FairTurns(int places) {
+        this(() -> places);
+    }
+
+    /** The number of places may change at any time. Work that has begun keeps its place. */
+    public FairTurns(IntSupplier places) {
         this.places = places;
     }
 
     /** The places and their reserve. */
-    int mostAtOnce() {
-        return places + Math.ceilDiv(places, RESERVED_PART);
+    public int mostAtOnce() {
+        return withReserve(places.getAsInt());
     }
 
     /** Runs {@code start}, now or on the thread that frees a place. It must not block, and must lead to a {@link #release}. */
-    synchronized void take(InetAddress client, Runnable start) {
-        if (hasPlaceFor(client)) {
+    public synchronized void take(InetAddress client, Runnable start) {
+        if (hasPlaceFor(client, places.getAsInt())) {
             start(client, start);
         } else {
-            waiting.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(start);
+            waiting.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(start);
         }
     }
 
@@ -66,8 +72,8 @@ public final class FairTurns {
         total--;
         held.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
         for (InetAddress next = nextInTurn(); next != null; next = nextInTurn()) {
-            Queue<Runnable> queue = Objects.requireNonNull(waiting.remove(next));
-            start(next, queue.remove());
+            SequencedSet<Runnable> queue = Objects.requireNonNull(waiting.remove(next));
+            start(next, queue.removeFirst());
             if (!queue.isEmpty()) {
                 waiting.put(next, queue);
             }
@@ -76,16 +82,17 @@ public final class FairTurns {
 
     /** False if it has started. */
     private synchronized boolean withdraw(InetAddress client, Runnable start) {
-        Queue<Runnable> queue = waiting.get(client);
+        SequencedSet<Runnable> queue = waiting.get(client);
         boolean waited = queue != null && queue.remove(start);
         waiting.computeIfPresent(client, (_, left) -> left.isEmpty() ? null : left);
         return waited;
     }
 
     private @Nullable InetAddress nextInTurn() {
-        if (total < mostAtOnce()) {
+        int now = places.getAsInt();
+        if (total < withReserve(now)) {
             for (InetAddress client : waiting.keySet()) {
-                if (hasPlaceFor(client)) {
+                if (hasPlaceFor(client, now)) {
                     return client;
                 }
             }
@@ -93,8 +100,12 @@ public final class FairTurns {
         return null;
     }
 
-    private boolean hasPlaceFor(InetAddress client) {
-        return total < places || (total < mostAtOnce() && !held.containsKey(client));
+    private boolean hasPlaceFor(InetAddress client, int count) {
+        return total < count || (total < withReserve(count) && !held.containsKey(client));
+    }
+
+    private static int withReserve(int count) {
+        return count + Math.ceilDiv(count, RESERVED_PART);
     }
 
     private void start(InetAddress client, Runnable start) {

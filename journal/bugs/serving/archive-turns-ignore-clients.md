@@ -1,0 +1,9 @@
+# One client's pages took old history from every other client
+
+Found by a model that tested overload. Beside 250 pages of old transactions a second from one address, about half of another's ten look-ups a second were refused, while the replica's core was 30% idle.
+
+**Cause.** Clients took turns only where calls were admitted. Behind that, the archive's turns were one first-come queue, with 25,000 reads for 256 places. The limit on owners' searches knew no client either.
+
+**Fix.** A query's threads know their `CurrentClient`. The archive's turns are `FairTurns`, and owners' searches have a `FairBudget`, so both keep an eighth more for clients that hold little. The replica's own work counts as one more client.
+
+**Tests.** `ArchiveTurnsTest.aClientWhoseReadsHoldEveryTurnKeepsNoOtherWaiting`, `OwnerSearchesTest.aClientWithTooManySearchesUnderWayLeavesRoomForAnother`.
