@@ -31,3 +31,4 @@
 - [An import dropped the end of a gzip file, and let one hash name two blocks](import-drops-or-repeats-blocks.md)
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
 - [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)
+- [Merging one account's tokens exhausted the heap, at every start](assets-merge-exhausts-the-heap.md)

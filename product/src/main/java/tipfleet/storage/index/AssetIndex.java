@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.storage.ethereum.AssetTransfer;
 
-/** Under each address, the tokens that it has sent or received. A run keeps each at the first height where it has it. */
+/** Under each address, the tokens that it has sent or received. A run keeps each at the first height where it has it, and at later ones too if the account has very many. */
 public final class AssetIndex extends Index {
     /** An account has sent or received a token. */
     public record Holding(Address account, Address asset) {}
@@ -62,6 +62,9 @@ public final class AssetIndex extends Index {
     }
 
     private static final class Oldest implements Reducer {
+        /** They take about 16 MB of the heap. */
+        private static final int MOST_TOKENS = 1 << 17;
+
         private record Place(long height, int index) {}
 
         private SequencedMap<Address, Place> oldest = new LinkedHashMap<>();
@@ -69,6 +72,11 @@ public final class AssetIndex extends Index {
         @Override
         public void add(long height, int index, ByteBuffer value) {
             oldest.putLast(Address.read(value), new Place(height, index));
+        }
+
+        @Override
+        public boolean isFull() {
+            return oldest.size() >= MOST_TOKENS;
         }
 
         @Override

@@ -14,6 +14,11 @@ public interface Reducer {
     /** Takes the key's next entry. They come newest first. */
     void add(long height, int index, ByteBuffer value);
 
+    /** Whether it must be finished before the key's next entry, to bound its memory. The rest then count as another key's. */
+    default boolean isFull() {
+        return false;
+    }
+
     /** Ends the key, which has had an entry, and is then ready for another. */
     void finish(Output out) throws IOException;
 }

@@ -81,7 +81,7 @@ public final class CompactionFilter {
         for (boolean more = entry.next(); more; reducer.finish(reduced)) {
             key.point = entry.point;
             System.arraycopy(entry.bytes, entry.keyAt, key.bytes, 0, key.bytes.length);
-            for (; more && entry.hasKey(key.point, key.bytes); more = entry.next()) {
+            for (; more && entry.hasKey(key.point, key.bytes) && !reducer.isFull(); more = entry.next()) {
                 reducer.add(entry.height, entry.index, ByteBuffer.wrap(entry.bytes, entry.valueAt, entry.valueLength));
             }
         }

@@ -70,7 +70,7 @@ final class ListPartWriter implements PartWriter {
     void add(RunCursor entry, int valueLength, @Nullable ByteBuffer tail) throws IOException {
         boolean newKey = !endsWithKeyOf(entry);
         if (newKey) {
-            if (filtered) {
+            if (filtered && (keys == 0 || entry.point != lastPoint)) {
                 points.add(entry.point);
             }
             keys++;
