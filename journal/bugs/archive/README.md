@@ -18,3 +18,5 @@
 - [Posting a block again did not mend its damaged file in the archive](publish-repost-does-not-mend-archive.md)
 - [On MinIO the scrub never mended or reported a damaged block](scrub-never-mends-a-bucket.md)
 - [A node whose date was ahead deleted the others' unfinished writes to a shared folder](wrong-date-deletes-drafts.md)
+- [The scrub deleted sound parity after three broken reads, and a served block was lost](scrub-deletes-sound-parity.md)
+- [The scrub protected only half of a damaged stripe again](scrub-mends-half-a-stripe.md)

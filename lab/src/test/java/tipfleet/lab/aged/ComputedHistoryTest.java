@@ -30,6 +30,7 @@ import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parity.ParityScrub;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.parts.ArchivedRuns;
@@ -91,8 +92,8 @@ class ComputedHistoryTest {
                 assertThat(new ArchivedBlocks(archive).isSound(block, ArchivedRuns.TIMEOUT))
                         .isTrue();
             }
-            new ProtectedBlocks(archive)
-                    .scrub(blocks.subList(0, 123), ProtectedBlocks.Originals.NONE, ScratchFiles.in(folder));
+            new ParityScrub(archive, _ -> List.of(), ProtectedBlocks.Originals.NONE, ScratchFiles.in(folder))
+                    .check(blocks.subList(0, 123));
 
             assertThat(written.listAll(ArchiveKeys.PARITY, ArchivedRuns.TIMEOUT))
                     .isEmpty();

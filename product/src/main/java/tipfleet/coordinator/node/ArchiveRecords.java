@@ -32,6 +32,7 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.RecordCollector;
 import tipfleet.storage.archive.RecoveryKeys;
+import tipfleet.storage.archive.UnreadableObjectException;
 
 /**
  * Claims and records as objects in the archive. Safe for any thread.
@@ -168,12 +169,13 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     private static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
-        Optional<Stored> stored = read(archive, key, key);
-        stored = stored.isPresent() ? stored : read(archive, key, ArchiveKeys.SPARE_RECORD);
-        if (stored.isEmpty()) {
-            ReadBack.throwIfRefused(archive, key, TIMEOUT);
+        Optional<Stored> stored;
+        try {
+            stored = read(archive, key, key);
+        } catch (UnreadableObjectException e) {
+            return Optional.of(read(archive, key, ArchiveKeys.SPARE_RECORD).orElseThrow(() -> e));
         }
-        return stored;
+        return stored.isPresent() ? stored : read(archive, key, ArchiveKeys.SPARE_RECORD);
     }
 
     /** The record of that key, if the object is a sound copy of it. */

@@ -2,7 +2,9 @@ package tipfleet.storage.archive;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.ReadFailures;
 
 /**
  * The archive gave no usable answer: it is slow, down, full, damaged, or not this fleet's. This says nothing about what
@@ -16,6 +18,12 @@ public class ArchiveAwayException extends IOException {
         String message = "cannot %s in the archive %s: %s".formatted(action, store, reason);
         if (cause instanceof ArchiveRefusedException || cause.getCause() instanceof AccessDeniedException) {
             return new ArchiveRefusedException(message, cause);
+        }
+        if (cause instanceof ReportedDamageException
+                || (cause instanceof ExecutionException
+                        && cause.getCause() instanceof IOException failure
+                        && ReadFailures.isDisksError(failure))) {
+            return new ReportedDamageException(message, cause);
         }
         return cause instanceof ArchiveBusyException
                 ? new ArchiveBusyException(message, cause)

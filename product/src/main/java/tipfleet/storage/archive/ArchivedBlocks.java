@@ -137,7 +137,16 @@ public final class ArchivedBlocks {
             sink.accept(position, into);
         };
         return ReadBack.isSound(archive, timeout, () -> has(block, timeout))
-                && ReadBack.hasDigest(passedOn, block.sizeBytes(), block.digest());
+                && ReadBack.isKnown(() -> ReadBack.hasDigest(passedOn, block.sizeBytes(), block.digest()));
+    }
+
+    /** Whether the copy is proved to be missing or damaged: see {@link ReadBack#isDamaged}. */
+    public boolean isDamaged(BlockInfo block, Duration timeout) throws IOException {
+        return ReadBack.isDamaged(
+                archive,
+                timeout,
+                () -> has(block, timeout)
+                        && ReadBack.hasDigest(source(block, timeout), block.sizeBytes(), block.digest()));
     }
 
     /** Uploads the block whatever the archive holds, to mend a damaged copy, and reads it back. */

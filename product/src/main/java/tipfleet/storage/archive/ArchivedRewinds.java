@@ -32,7 +32,7 @@ public final class ArchivedRewinds {
     public RewindPlan get(Hash digest) throws IOException {
         for (String suffix : List.of("", ArchiveKeys.SPARE)) {
             byte[] content =
-                    ReadBack.get(archive, PREFIX + digest + suffix, TIMEOUT).orElse(new byte[0]);
+                    ReadBack.attempt(archive, PREFIX + digest + suffix, TIMEOUT).orElse(new byte[0]);
             if (Hash.sha256(List.of(content)).equals(digest)) {
                 return CODEC.decode(content);
             }

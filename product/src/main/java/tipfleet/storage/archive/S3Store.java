@@ -255,7 +255,7 @@ final class S3Store implements ObjectStore {
         }
         String message = "HTTP " + answer.status() + reason;
         if (S3Requests.reportsDamage(answer)) {
-            throw new IOException(message);
+            throw new ReportedDamageException(message, null);
         }
         throw S3Requests.isThrottled(answer)
                 ? new ArchiveBusyException(message)
@@ -270,7 +270,7 @@ final class S3Store implements ObjectStore {
                     "the answer was cut after " + received.sizeBytes() + " of " + length(answer) + " bytes");
         }
         if (sent != null && !sent.contains("-") && !sent.equals(base64(received))) {
-            throw new IOException("the answer does not match its checksum");
+            throw new ReportedDamageException("the answer does not match its checksum", null);
         }
     }
 

@@ -456,7 +456,7 @@ public final class ArchivedCatalogs {
 
     /** Null if it is damaged, or has been collected since it was listed. */
     private @Nullable Catalog read(String key, Duration timeout) throws IOException {
-        byte[] content = ReadBack.get(archive, key, timeout).orElse(null);
+        byte[] content = ReadBack.attempt(archive, key, timeout).orElse(null);
         List<byte[]> frames =
                 content == null ? List.of() : ChecksummedFrames.scan(content).payloads();
         if (content != null && frames.size() != 1) {

@@ -69,7 +69,7 @@ public final class LogPages {
     /** The entries from that one to the end of its page; none if no sound page has it. */
     List<Settled> read(long sequence) throws IOException {
         for (StoredObject object : archive.listAll(prefix(sequence), TIMEOUT)) {
-            Page page = decode(ReadBack.get(archive, object.key(), TIMEOUT).orElse(new byte[0]));
+            Page page = decode(ReadBack.attempt(archive, object.key(), TIMEOUT).orElse(new byte[0]));
             if (page == null || !key(page.first()).equals(ArchiveKeys.original(object.key()))) {
                 LOG.warn("{} in the archive is damaged", object.key());
             } else if (!page.stamp().isOf(chain)) {

@@ -89,10 +89,10 @@ public final class HistoryJobs {
         backfill = new Backfill(policy, sealed, archived, catalogs, files, timing, history.pressure);
         PartRebuilder rebuilder = new PartRebuilder(policy, sealed, files, timing);
         ArchiveMender mender =
-                new ArchiveMender(archive, catalogs, files, sealed, rebuilder, counters, history::duties);
+                new ArchiveMender(archive, archived, catalogs, files, sealed, rebuilder, counters, history::duties);
         scrubber = new ArchiveScrubber(archived, timing, sealed, mender, history.adopted, history::duties);
         repair = new ShortfallRepair(local, archived, catalogs, files, timing, sealed, mender, scrubber, counters);
-        parity = new ParityBackfill(archive, archived, catalogs, files, mender, timing);
+        parity = new ParityBackfill(archive, catalogs, files, mender, timing);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
         upgrade = new CatalogUpgrade(local, archive, catalogs);
         pages = new LogUploader(archive, standing, timing);

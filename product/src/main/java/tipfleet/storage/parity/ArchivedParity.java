@@ -18,6 +18,7 @@ import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.archive.UnreadableObjectException;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
 
@@ -60,7 +61,9 @@ public final class ArchivedParity {
         for (String folder : Stripe.byFolder(wanted).keySet()) {
             archive.listAll(folder, TIMEOUT).stream()
                     .map(StoredObject::key)
-                    .filter(key -> wanted.stream().anyMatch(block -> Stripe.mayHave(key, block)))
+                    .filter(key -> Stripe.heights(key)
+                            .filter(heights -> wanted.stream().anyMatch(block -> heights.contains(block.height())))
+                            .isPresent())
                     .forEach(keys::add);
         }
         return keys;
@@ -70,15 +73,40 @@ public final class ArchivedParity {
     List<Stripe> covering(List<BlockInfo> wanted) throws IOException {
         List<Stripe> stripes = new ArrayList<>();
         for (String key : near(wanted)) {
-            header(key)
-                    .map(ParityHeader::stripe)
-                    .filter(stripe -> !Collections.disjoint(stripe.blocks(), wanted))
-                    .ifPresent(stripes::add);
+            try {
+                stripe(key)
+                        .filter(stripe -> !Collections.disjoint(stripe.blocks(), wanted))
+                        .ifPresent(stripes::add);
+            } catch (UnreadableObjectException e) {
+                // Nobody may rely on it.
+            }
         }
         return stripes;
     }
 
-    /** Reads a whole object, and gives its stripe if it is sound. */
+    /** The stripe that an object's header names, unless that is missing or damaged. */
+    Optional<Stripe> stripe(String key) throws IOException {
+        return header(key).map(ParityHeader::stripe);
+    }
+
+    /** The block's bytes by way of each stripe that has it. A stripe whose header cannot be read may have it, and fails at the first read. */
+    List<ByteSource> rebuilt(BlockInfo block) throws IOException {
+        List<ByteSource> sources = new ArrayList<>();
+        for (String key : near(List.of(block))) {
+            try {
+                stripe(key)
+                        .filter(stripe -> stripe.blocks().contains(block))
+                        .ifPresent(stripe -> sources.add(rebuilt(block, stripe)));
+            } catch (UnreadableObjectException e) {
+                sources.add((_, _) -> {
+                    throw e;
+                });
+            }
+        }
+        return sources;
+    }
+
+    /** Reads a whole object, and gives its stripe unless it is proved to be missing or damaged. */
     Optional<Stripe> readBack(String key) throws IOException {
         Optional<ParityHeader> header = header(key);
         return header.isPresent() && header.get().matches(ReadBack.source(archive, key, TIMEOUT))
@@ -121,7 +149,7 @@ public final class ArchivedParity {
     }
 
     /** The block's bytes, computed from the rest of its stripe. Only the block's digest or checksums can tell that they are right. */
-    ByteSource rebuilt(BlockInfo block, Stripe stripe) {
+    private ByteSource rebuilt(BlockInfo block, Stripe stripe) {
         ByteSource parity = ParityHeader.xorIn(stripe, ReadBack.source(archive, stripe.key(), TIMEOUT));
         return (position, into) -> {
             for (int done = 0; done < into.length; done += PIECE_BYTES) {
@@ -138,7 +166,7 @@ public final class ArchivedParity {
     }
 
     private Optional<ParityHeader> header(String key) throws IOException {
-        return ReadBack.attempt(archive, TIMEOUT, () -> archive.get(key, 0, ParityHeader.MOST_BYTES, TIMEOUT))
+        return ReadBack.start(archive, key, ParityHeader.MOST_BYTES, TIMEOUT)
                 .flatMap(start -> ParityHeader.decode(key, start));
     }
 

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -21,6 +20,7 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
+import tipfleet.storage.archive.UnreadableObjectException;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -43,9 +43,6 @@ public final class ProtectedBlocks {
         boolean upload(BlockInfo block) throws IOException;
     }
 
-    /** What a {@link #scrub} did: how much it read, and whether it replaced a damaged parity object. */
-    public record Scrubbed(long bytes, boolean mended) {}
-
     private final ObjectStore archive;
     private final ArchivedBlocks blocks;
     private final ArchivedBlocks spares;
@@ -66,22 +63,33 @@ public final class ProtectedBlocks {
     /**
      * Reads the blocks back from the archive, mends any that is not sound, and writes their parity. It needs one scratch file as large as
      * the largest. Any number of nodes may do so at once.
+     *
+     * @return false if it went on without some blocks, which are lost
+     * @throws UnreadableObjectException if it went on without one that may be whole
      */
-    public void protect(List<BlockInfo> archived, Originals originals, ScratchFiles scratch) throws IOException {
+    public boolean protect(List<BlockInfo> archived, Originals originals, ScratchFiles scratch) throws IOException {
+        List<BlockInfo> leftOut = new ArrayList<>();
         for (Stripe stripe : Stripe.plan(archived)) {
             List<BlockInfo> unsound = write(stripe, scratch);
-            List<BlockInfo> kept = new ArrayList<>(stripe.blocks());
             for (BlockInfo block : unsound) {
-                if (!mend(block, scratch) && !originals.upload(block)) {
-                    kept.remove(block);
+                if (!ReadBack.isKnown(() -> mend(block, scratch)) && !originals.upload(block)) {
+                    leftOut.add(block);
                 }
             }
+            List<BlockInfo> kept = new ArrayList<>(stripe.blocks());
+            kept.removeAll(leftOut);
             if (!unsound.isEmpty()
                     && !kept.isEmpty()
                     && !write(new Stripe(kept), scratch).isEmpty()) {
                 throw new ArchiveAwayException("the archive keeps losing blocks near " + kept.getFirst());
             }
         }
+        for (BlockInfo block : leftOut) {
+            if (!blocks.isDamaged(block, TIMEOUT)) {
+                throw new UnreadableObjectException("the archive gives block " + block + " only now and then", null);
+            }
+        }
+        return leftOut.isEmpty();
     }
 
     /** Writes the parity of blocks that the caller has just read back, from its verified copies. */
@@ -98,18 +106,11 @@ public final class ProtectedBlocks {
         }
     }
 
-    /** Like {@link #protect}, for those that no parity object names. It fails if the store refuses to give one, which may be whole. */
+    /** Like {@link #protect}, for those that no parity object names. */
     public void complete(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
         List<BlockInfo> bare = new ArrayList<>(sealed);
         bare.removeAll(withParity(sealed));
-        protect(
-                bare,
-                block -> {
-                    boolean uploaded = originals.upload(block);
-                    ReadBack.throwIfRefused(archive, blocks.key(block), TIMEOUT);
-                    return uploaded;
-                },
-                scratch);
+        protect(bare, originals, scratch);
     }
 
     /** Those of the blocks that a parity object names. */
@@ -118,27 +119,6 @@ public final class ProtectedBlocks {
                 .flatMap(stripe -> stripe.blocks().stream())
                 .filter(Set.copyOf(some)::contains)
                 .toList();
-    }
-
-    /** Reads back the parity of those blocks, and writes it for any that has none. */
-    public Scrubbed scrub(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
-        List<BlockInfo> bare = new ArrayList<>(sealed);
-        long bytes = 0;
-        boolean mended = false;
-        for (String key : parity.near(sealed)) {
-            Optional<Stripe> stripe = parity.readBack(key);
-            if (stripe.isPresent()) {
-                bare.removeAll(stripe.get().blocks());
-                bytes += stripe.get().longestBytes();
-            } else {
-                ReadBack.throwIfRefused(archive, key, TIMEOUT);
-                archive.delete(key, TIMEOUT);
-                mended = true;
-            }
-        }
-        protect(bare, originals, scratch);
-        return new Scrubbed(
-                bytes + bare.stream().mapToLong(BlockInfo::sizeBytes).sum(), mended);
     }
 
     /**
@@ -180,8 +160,13 @@ public final class ProtectedBlocks {
         });
     }
 
-    /** Writes a verified file of the block without reading its own object, or else leaves none. It changes nothing in the archive. */
+    /**
+     * Writes a verified file of the block without reading its own object, or else leaves none. It changes nothing in the archive.
+     *
+     * @throws UnreadableObjectException if it failed, and a later try may not
+     */
     public boolean rebuild(BlockInfo block, Path target) throws IOException {
+        UnreadableObjectException doubt = null;
         for (ByteSource source : substitutes(block)) {
             try {
                 copy(source, block.sizeBytes(), target);
@@ -189,8 +174,13 @@ public final class ProtectedBlocks {
                 return true;
             } catch (DamagedFileException e) {
                 LOG.warn("a second object that block {} depends on is damaged: {}", block, e.getMessage());
-                Files.deleteIfExists(target);
+            } catch (UnreadableObjectException e) {
+                doubt = e;
             }
+            Files.deleteIfExists(target);
+        }
+        if (doubt != null) {
+            throw doubt;
         }
         return false;
     }
@@ -201,7 +191,7 @@ public final class ProtectedBlocks {
         if (spares.isSound(block, TIMEOUT)) {
             sources.add(spares.source(block, TIMEOUT));
         }
-        parity.covering(List.of(block)).forEach(stripe -> sources.add(parity.rebuilt(block, stripe)));
+        sources.addAll(parity.rebuilt(block));
         return sources;
     }
 

@@ -25,15 +25,20 @@ public final class ProtectedParts {
         this.scratch = scratch;
     }
 
-    /** Replaces the part with its spare. Returns false if that is not sound. */
+    /** Replaces the part with its spare. Returns false if that is proved to be missing or damaged. */
     public boolean mend(Part part, Shards shards) throws IOException {
         return withSound(ArchivedRuns.spareKey(part), part, shards, file -> put(ArchivedRuns.key(part), file));
+    }
+
+    /** Whether the part itself is proved to be missing or damaged: see {@link ReadBack#isDamaged}. */
+    public boolean isDamaged(Part part, Shards shards) throws IOException {
+        return !withSound(ArchivedRuns.key(part), part, shards, _ -> {});
     }
 
     /** Reads the part's spare back, and writes it if need be. Returns whether one was there and damaged. */
     public boolean scrubSpare(Part part, Shards shards) throws IOException {
         String spare = ArchivedRuns.spareKey(part);
-        if (withSound(spare, part, shards, _ -> {})) {
+        if (ReadBack.isKnown(() -> withSound(spare, part, shards, _ -> {}))) {
             return false;
         }
         boolean wasThere = listed(spare).isPresent();
@@ -44,7 +49,7 @@ public final class ProtectedParts {
         long bytes = listed(key).map(StoredObject::sizeBytes).orElse(0L);
         return bytes > 0
                 && scratch.withScratch(bytes, file -> {
-                    boolean sound = ReadBack.isSound(archive, ArchivedRuns.TIMEOUT, () -> {
+                    boolean sound = !ReadBack.isDamaged(archive, ArchivedRuns.TIMEOUT, () -> {
                         boolean found = archive.download(key, file, Deadline.forTransfer(bytes, ArchivedRuns.TIMEOUT));
                         if (found) {
                             new LocalPart(part, file, bytes).verify(shards);

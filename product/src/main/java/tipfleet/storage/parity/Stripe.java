@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.Fields;
+import tipfleet.storage.run.HeightRange;
 
 /**
  * Block files that share one parity object: their XOR, each padded with zeros to the longest. Any one of them is the XOR of that and the
@@ -60,12 +62,13 @@ record Stripe(List<BlockInfo> blocks) {
                 .collect(Collectors.groupingBy(Stripe::folder, TreeMap::new, Collectors.toList()));
     }
 
-    /** Whether the key is a stripe's, and its range of heights includes the block's. */
-    static boolean mayHave(String key, BlockInfo block) {
+    /** The heights that a stripe's key says its blocks lie within. Nothing if it is no such key. */
+    static Optional<HeightRange> heights(String key) {
         Matcher name = NAME.matcher(key);
         return name.matches()
-                && HexFormat.fromHexDigitsToLong(name.group(1)) <= block.height()
-                && block.height() <= HexFormat.fromHexDigitsToLong(name.group(2));
+                ? Optional.of(new HeightRange(
+                        HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigitsToLong(name.group(2))))
+                : Optional.empty();
     }
 
     static Stripe decode(byte[] bytes) {

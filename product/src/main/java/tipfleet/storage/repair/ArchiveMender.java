@@ -2,15 +2,19 @@ package tipfleet.storage.repair;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.storage.archive.ArchiveKeys;
-import tipfleet.storage.archive.ArchiveRefusedException;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
+import tipfleet.storage.archive.UnreadableObjectException;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.build.PartFiles;
 import tipfleet.storage.build.PartRebuilder;
 import tipfleet.storage.cache.CopyHealth;
@@ -18,11 +22,16 @@ import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryCounters;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parity.ParityScrub;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parity.ProtectedParts;
 import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 
 /**
  * Checks one sealed object of the archive, and mends it: from this disk, from its spare or parity, or from blocks. It logs and counts what
@@ -33,6 +42,7 @@ public final class ArchiveMender {
     private static final int MOST_LISTED = 32;
 
     private final ObjectStore archive;
+    private final ArchivedRuns archived;
     private final ArchivedCatalogs catalogs;
     private final PartFiles files;
     private final SealedBlocks blocks;
@@ -44,6 +54,7 @@ public final class ArchiveMender {
 
     public ArchiveMender(
             ObjectStore archive,
+            ArchivedRuns archived,
             ArchivedCatalogs catalogs,
             PartFiles files,
             SealedBlocks blocks,
@@ -51,6 +62,7 @@ public final class ArchiveMender {
             HistoryCounters counters,
             Supplier<Duties> duties) {
         this.archive = archive;
+        this.archived = archived;
         this.catalogs = catalogs;
         this.files = files;
         this.blocks = blocks;
@@ -62,7 +74,10 @@ public final class ArchiveMender {
     }
 
     long check(BlockInfo block) throws IOException {
-        boolean lost = !mend(block) && lost("block " + block, ArchiveKeys.block(block.hash(), block.digest()));
+        boolean lost = !mend(block) && new ArchivedBlocks(archive).isDamaged(block, ArchivedRuns.TIMEOUT);
+        if (lost) {
+            lost("block " + block);
+        }
         counters.lostBlocks.remove(block);
         if (lost && counters.lostBlocks.size() < MOST_LISTED) {
             counters.lostBlocks.add(block);
@@ -92,16 +107,42 @@ public final class ArchiveMender {
 
     /** Checks the parity of those blocks, and adds what they lack. */
     long checkParity(List<BlockInfo> sealed) throws IOException {
-        try {
-            ProtectedBlocks.Scrubbed scrubbed = parity.scrub(sealed, this::mend, files);
-            if (scrubbed.mended()) {
-                mended("the parity near block " + sealed.getFirst());
-            }
-            return scrubbed.bytes();
-        } catch (ArchiveRefusedException e) {
-            refused(e);
-            return 0;
+        ParityScrub.Result result = new ParityScrub(archive, this::entriesWithin, this::mend, files).check(sealed);
+        if (result.mended()) {
+            mended("the parity near block " + sealed.getFirst());
         }
+        return result.bytes();
+    }
+
+    private List<Settled> entriesWithin(HeightRange heights) throws IOException {
+        return entriesNear(heights, catalogs.newest()).values().stream()
+                .filter(entry -> heights.contains(entry.block().height()))
+                .toList();
+    }
+
+    /** By their sequences, the entries of the final blocks of those heights, and of all abandoned tips in the same runs. It checks those runs first. */
+    NavigableMap<Long, Settled> entriesNear(HeightRange heights, Catalog sealed) throws IOException {
+        NavigableMap<Long, Settled> entries = new TreeMap<>();
+        for (Part part : sealed.runs(Indexes.BLOCKS).stream()
+                .map(SizedRun::run)
+                .filter(heights::meets)
+                .flatMap(SortedRun::parts)
+                .toList()) {
+            check(part, sealed.shards());
+            if (ReadBack.isDamaged(archive, ArchivedRuns.TIMEOUT, () -> {
+                archived.readEither(
+                        part,
+                        sealed.shards(),
+                        reader -> reader.settled().stream()
+                                .filter(entry -> entry.abandoned()
+                                        || heights.contains(entry.block().height()))
+                                .forEach(entry -> entries.put(entry.sequence(), entry)));
+                return true;
+            })) {
+                throw new DamagedFileException("the archive has no sound copy of " + part);
+            }
+        }
+        return entries;
     }
 
     /** It passes over a part that a merge has replaced. */
@@ -113,8 +154,8 @@ public final class ArchiveMender {
         if (sealed == null) {
             return 0;
         }
-        if (!files.isSoundInArchive(part, shards) && !replace(part, shards)) {
-            lost(part.toString(), ArchivedRuns.key(part));
+        if (!files.isSoundInArchive(part, shards) && !replace(part, shards) && spares.isDamaged(part, shards)) {
+            lost(part.toString());
         } else if (!part.canRebuild() && spares.scrubSpare(part, shards)) {
             mended("the spare of " + part);
         }
@@ -149,23 +190,13 @@ public final class ArchiveMender {
         counters.archiveMended.increment();
     }
 
-    /** Returns false if the store only refuses the object. */
-    private boolean lost(String object, String key) throws IOException {
-        try {
-            ReadBack.throwIfRefused(archive, key, ArchivedRuns.TIMEOUT);
-            LOG.error("the archive's copy of {} is damaged or missing, and this replica has none", object);
-            counters.archiveLost.increment();
-            return true;
-        } catch (ArchiveRefusedException e) {
-            refused(e);
-            return false;
-        }
+    private void lost(String object) {
+        LOG.error("the archive's copy of {} is damaged or missing, and this replica has none", object);
+        counters.archiveLost.increment();
     }
 
-    /** If the marker is refused too, as after the keys have expired, this throws, and the check is made again. */
-    private void refused(ArchiveRefusedException refusal) throws IOException {
-        var _ = archive.get(ArchiveKeys.MARKER, ArchivedRuns.TIMEOUT);
-        LOG.error("{}. If the object is in cold storage, bring it back", refusal.getMessage());
+    void noteUnreadable(UnreadableObjectException doubt) {
+        LOG.error("{}. The object may be whole; if it is in cold storage, bring it back", doubt.getMessage());
         counters.archiveRefused.increment();
     }
 }

@@ -24,6 +24,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.UnreadableObjectException;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.disk.DiskFullException;
@@ -56,6 +57,9 @@ public final class ArchiveScrubber {
     /** Parity is checked, and added where it lacks, for a usual segment's worth of blocks at a time. */
     private static final int PARITY_BLOCKS = 32;
 
+    private static final int MOST_UNDECIDED = 256;
+    private static final int PATIENCES_AFTER_DOUBT = 3;
+
     /** Checks the archive's copy of one object. It gives how many bytes it read. */
     @FunctionalInterface
     private interface Check {
@@ -73,6 +77,10 @@ public final class ArchiveScrubber {
     /** The checks that come before the rest of the pass. */
     private final Deque<Check> due = new ArrayDeque<>();
 
+    /** The first few checks that met an object of unknown health. They are made again until they can tell. */
+    private final Deque<Check> undecided = new ArrayDeque<>();
+
+    private long nextUndecidedNanos;
     private long nextNanos;
     private long nextSuspectBlockNanos;
     private long nextLostBlockNanos;
@@ -104,7 +112,7 @@ public final class ArchiveScrubber {
         }
         Part suspect = takeDueSuspect(now);
         if (suspect != null) {
-            mender.check(suspect, catalog.get().shards());
+            finish(() -> mender.check(suspect, catalog.get().shards()));
             return TaskStep.WORKED;
         }
         if (checkSuspectBlock(now)) {
@@ -112,6 +120,10 @@ public final class ArchiveScrubber {
         }
         if (now - nextLostBlockNanos >= 0 && mender.recheckLostBlock()) {
             nextLostBlockNanos = now + timing.patience().toNanos();
+        }
+        if (!undecided.isEmpty() && now - nextUndecidedNanos >= 0) {
+            finish(undecided.remove());
+            return TaskStep.WORKED;
         }
         if (now - nextNanos < 0) {
             return TaskStep.IDLE;
@@ -147,6 +159,14 @@ public final class ArchiveScrubber {
     private long finish(Check check) throws IOException {
         try {
             return check.run();
+        } catch (UnreadableObjectException e) {
+            mender.noteUnreadable(e);
+            if (undecided.size() < MOST_UNDECIDED) {
+                undecided.add(check);
+            }
+            nextUndecidedNanos = timing.clock().getAsLong()
+                    + PATIENCES_AFTER_DOUBT * timing.patience().toNanos();
+            return 0;
         } catch (ArchiveAwayException | DiskFullException e) {
             due.addFirst(check);
             throw e;
@@ -163,10 +183,10 @@ public final class ArchiveScrubber {
             return false;
         }
         if (block.height() <= catalog.get().topHeight()) {
-            mender.check(block);
+            finish(() -> mender.check(block));
         } else {
             // It is no loss yet if this fails, since the block's segment is not sealed without it.
-            mender.mend(block);
+            finish(() -> mender.mend(block) ? block.sizeBytes() : 0);
         }
         suspectsCheckedNanos.put(block, now);
         nextSuspectBlockNanos = now + timing.patience().toNanos();

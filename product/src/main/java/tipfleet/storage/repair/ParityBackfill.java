@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -26,13 +25,11 @@ import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.duty.TaskStep;
-import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
-import tipfleet.storage.run.Part;
-import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.HeightRange;
 
 /**
  * Writes the parity and spares that releases before 0.7.0 did not. It begins at {@link FeatureLevel#ONE}, from when nothing is sealed
@@ -53,7 +50,7 @@ public final class ParityBackfill {
     private static final int PATIENCES_PER_TURN = 6;
 
     private final ObjectStore archive;
-    private final ArchivedRuns archived;
+
     private final ArchivedCatalogs catalogs;
     private final ScratchFiles scratch;
     private final ArchiveMender mender;
@@ -70,13 +67,12 @@ public final class ParityBackfill {
 
     public ParityBackfill(
             ObjectStore archive,
-            ArchivedRuns archived,
             ArchivedCatalogs catalogs,
             ScratchFiles scratch,
             ArchiveMender mender,
             HistoryTiming timing) {
         this.archive = archive;
-        this.archived = archived;
+
         this.catalogs = catalogs;
         this.scratch = scratch;
         this.mender = mender;
@@ -172,22 +168,7 @@ public final class ParityBackfill {
     private Job begin(long stretch, Catalog sealed) throws IOException {
         long first = stretch << STRETCH_BITS;
         long last = first + (1L << STRETCH_BITS) - 1;
-        NavigableMap<Long, Settled> entries = new TreeMap<>();
-        for (SizedRun each : sealed.runs(Indexes.BLOCKS)) {
-            if (each.run().last() >= first - 1 && each.run().first() <= last) {
-                for (Part part : each.run().parts().toList()) {
-                    mender.check(part, sealed.shards());
-                    archived.readEither(
-                            part,
-                            sealed.shards(),
-                            reader -> reader.settled().stream()
-                                    .filter(entry -> entry.abandoned()
-                                            || (entry.block().height() >= first - 1
-                                                    && entry.block().height() <= last))
-                                    .forEach(entry -> entries.put(entry.sequence(), entry)));
-                }
-            }
-        }
+        NavigableMap<Long, Settled> entries = mender.entriesNear(new HeightRange(first - 1, last), sealed);
         List<List<BlockInfo>> stripes = within(entries, first).stream()
                 .map(Settled::block)
                 .gather(Gatherers.windowFixed(STRIPE_BLOCKS))

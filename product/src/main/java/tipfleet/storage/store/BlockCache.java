@@ -21,6 +21,7 @@ import tipfleet.storage.catalog.Shortfall;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.TaskStep;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.SegmentCutter;
 
 /** The files of sealed blocks that this disk still has room for. The archive has them all. */
@@ -114,11 +115,11 @@ final class BlockCache implements SealedBlocks {
     private LongStream victims(int fromRank) {
         Duties present = duties.get();
         long owed = owedFrom();
-        List<SealedState.Heights> stripes = new ArrayList<>();
-        for (SealedState.Heights range : sealed.get().cached()) {
+        List<HeightRange> stripes = new ArrayList<>();
+        for (HeightRange range : sealed.get().cached()) {
             long last = Math.min(range.last(), owed - 1);
             for (long first = range.first(); first <= last; first = HistoryHosts.nextStripeStart(first)) {
-                stripes.add(new SealedState.Heights(first, Math.min(last, HistoryHosts.nextStripeStart(first) - 1)));
+                stripes.add(new HeightRange(first, Math.min(last, HistoryHosts.nextStripeStart(first) - 1)));
             }
         }
         return stripes.stream()
@@ -174,7 +175,7 @@ final class BlockCache implements SealedBlocks {
     /** A cached block near that height, going down; null below the lowest. */
     @Nullable
     BlockInfo atOrBelow(long height) throws IOException {
-        for (SealedState.Heights range : sealed.get().cached().reversed()) {
+        for (HeightRange range : sealed.get().cached().reversed()) {
             if (range.first() <= height) {
                 return at(Math.min(height, range.last()));
             }

@@ -6,6 +6,7 @@ import java.util.List;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.VersionedFile;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.StoredCatalog;
 
 /** The {@link SealedState} in memory and on disk. Whoever changes it holds this object's lock; reads take none. */
@@ -13,7 +14,7 @@ final class SealedFile {
     private static final Codec<Stored> CODEC = new Codec<>(Stored.class);
 
     /** The components' names are the format. */
-    record Stored(StoredCatalog catalog, List<SealedState.Heights> cached, long cachedBytes) {}
+    record Stored(StoredCatalog catalog, List<HeightRange> cached, long cachedBytes) {}
 
     private final VersionedFile file;
     private volatile SealedState state;

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
 
 /**
  * What a replica stores of its sealed history, besides the files themselves. The names are part of the stored format.
@@ -14,10 +15,8 @@ import tipfleet.storage.run.Catalog;
  * @param cached the heights whose block files are on this disk, as ranges that rise and do not touch
  * @param cachedBytes the room that those files take
  */
-record SealedState(Catalog catalog, List<Heights> cached, long cachedBytes) {
+record SealedState(Catalog catalog, List<HeightRange> cached, long cachedBytes) {
     static final SealedState EMPTY = new SealedState(Catalog.EMPTY, List.of(), 0);
-
-    record Heights(long first, long last) {}
 
     boolean caches(long height) {
         return placeOf(height) >= 0;
@@ -38,13 +37,13 @@ record SealedState(Catalog catalog, List<Heights> cached, long cachedBytes) {
         if (blocks.isEmpty()) {
             return this;
         }
-        List<Heights> all = new ArrayList<>(cached);
-        blocks.forEach(block -> all.add(new Heights(block.height(), block.height())));
-        all.sort(Comparator.comparingLong(Heights::first));
-        List<Heights> joined = new ArrayList<>();
-        for (Heights range : all) {
+        List<HeightRange> all = new ArrayList<>(cached);
+        blocks.forEach(block -> all.add(new HeightRange(block.height(), block.height())));
+        all.sort(Comparator.comparingLong(HeightRange::first));
+        List<HeightRange> joined = new ArrayList<>();
+        for (HeightRange range : all) {
             boolean touches = !joined.isEmpty() && joined.getLast().last() + 1 == range.first();
-            joined.add(touches ? new Heights(joined.removeLast().first(), range.last()) : range);
+            joined.add(touches ? new HeightRange(joined.removeLast().first(), range.last()) : range);
         }
         long bytes = blocks.stream()
                 .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))
@@ -54,12 +53,14 @@ record SealedState(Catalog catalog, List<Heights> cached, long cachedBytes) {
 
     /** Without that block's file, which it has. */
     SealedState minus(BlockInfo block) {
-        List<Heights> left = new ArrayList<>(cached);
+        List<HeightRange> left = new ArrayList<>(cached);
         int place = placeOf(block.height());
-        Heights split = left.remove(place);
+        HeightRange split = left.remove(place);
         left.addAll(
                 place,
-                Stream.of(new Heights(split.first(), block.height() - 1), new Heights(block.height() + 1, split.last()))
+                Stream.of(
+                                new HeightRange(split.first(), block.height() - 1),
+                                new HeightRange(block.height() + 1, split.last()))
                         .filter(rest -> rest.first() <= rest.last())
                         .toList());
         return new SealedState(catalog, left, cachedBytes - DiskBudget.onDisk(block.sizeBytes()));

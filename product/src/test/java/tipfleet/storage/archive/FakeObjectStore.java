@@ -28,6 +28,7 @@ public final class FakeObjectStore implements ObjectStore {
     private final List<Runnable> heldWrites = new ArrayList<>();
     private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
     private volatile Predicate<String> refused = _ -> false;
+    private volatile Predicate<String> cut = _ -> false;
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong writes = new AtomicLong();
     private volatile Duration delay = Duration.ZERO;
@@ -112,6 +113,11 @@ public final class FakeObjectStore implements ObjectStore {
         refused = key;
     }
 
+    /** Reads of such keys fail on the way, though their objects are whole. */
+    public void cutAnswers(Predicate<String> key) {
+        cut = key;
+    }
+
     /** Writes fail as if they had timed out, and take effect at {@link #releaseWrites}. */
     public synchronized void holdWrites() {
         holding = true;
@@ -175,7 +181,9 @@ public final class FakeObjectStore implements ObjectStore {
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
         transfer(key, timeout);
         if (unreadable.contains(key)) {
-            throw new ArchiveAwayException("HTTP 503, SlowDownRead");
+            throw new ReportedDamageException("HTTP 503, SlowDownRead", null);
+        } else if (cut.test(key)) {
+            throw new ArchiveAwayException("the answer was cut");
         } else if (refused.test(key)) {
             throw new ArchiveRefusedException("HTTP 403, InvalidObjectState", null);
         }

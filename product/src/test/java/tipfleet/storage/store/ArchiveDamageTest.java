@@ -24,6 +24,8 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.parity.ProtectedBlocks;
+import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.search.HistoryUnavailableException;
 
 /** No good copy is deleted in favour of a damaged one in the archive, and a loss is reported. */
@@ -300,6 +302,67 @@ class ArchiveDamageTest {
         assertThat(fleet.stores.get(ID).counters().archiveRefused.sum()).isPositive();
         assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
         assertThat(fleet.bucket.keys()).containsAll(cold);
+    }
+
+    @Test
+    void parityThatCannotBeReadForAWhileIsKeptAndStillRebuildsAMissingBlock() throws IOException {
+        growAndEvict();
+        inflict(Damage.DELETED, key(fleet.chain.getFirst()));
+        fleet.bucket.cutAnswers(key -> key.startsWith(ArchiveKeys.PARITY));
+        for (int rest = 0; rest < 3; rest++) {
+            fleet.rest();
+        }
+
+        fleet.bucket.cutAnswers(_ -> false);
+        fleet.rest();
+
+        assertThat(fleet.bucket.keys()).contains(key(fleet.chain.getFirst()));
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
+        assertThat(fleet.stores.get(ID).counters().archiveRefused.sum()).isPositive();
+    }
+
+    @Test
+    void damagedParityStaysWhileOneOfItsBlocksIsBadToo() throws IOException {
+        growAndEvict();
+        String parity = firstKey("parity/.*");
+        inflict(Damage.CUT_SHORT, parity);
+        inflict(Damage.FLIPPED_BIT, key(fleet.chain.getFirst()));
+        for (int rest = 0; rest < 3; rest++) {
+            fleet.rest();
+        }
+
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isPositive();
+        assertThat(fleet.bucket.keys()).contains(parity);
+    }
+
+    /** Each replica checks every other 32 heights, and one of them never gets to it. */
+    @ParameterizedTest
+    @EnumSource
+    void theScrubProtectsAllOfABadStripeAtOnce(Damage damage) throws IOException {
+        fleet = new StoreFleet(folder, 2, 2, ROOMY);
+        fleet.skippedTasks.add("collect");
+        fleet.grow(50);
+        fleet.rest();
+        deleteParityAndSpares();
+        ProtectedBlocks protection = new ProtectedBlocks(fleet.archive);
+        List<BlockInfo> stripe = fleet.log.stream()
+                .limit(fleet.catalog().settledCount())
+                .map(Settled::block)
+                .toList();
+        protection.protect(stripe, ProtectedBlocks.Originals.NONE, ScratchFiles.in(folder));
+        inflict(damage, firstKey("parity/.*"));
+
+        fleet.stuck.add("replica-1");
+        fleet.skippedTasks.remove("collect");
+        for (int rest = 0; rest < 4; rest++) {
+            fleet.rest();
+        }
+
+        for (BlockInfo block : stripe) {
+            assertThat(protection.rebuild(block, folder.resolve("rebuilt")))
+                    .as("%s", block)
+                    .isTrue();
+        }
     }
 
     private void growAndEvict() throws IOException {
