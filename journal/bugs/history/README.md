@@ -29,6 +29,13 @@
 - [A replica could take up a lost history's catalog before its folder was proved](unproved-store-takes-any-catalog.md)
 - [After 70 minutes, merging took more time and waits rose by half](waits-rise-after-70-minutes.md)
 - [An import dropped the end of a gzip file, and let one hash name two blocks](import-drops-or-repeats-blocks.md)
+- [An import passed over an empty input, and balances read 0](import-passes-over-empty-input.md)
+- [An import whose lowest range was shorter than its starting state lost accounts](import-cuts-starting-state.md)
+- [An import deleted or overwrote the history of another import, or of a fleet](imports-spoil-each-other.md)
+- [A shared import took the notes of another attempt, import or machine for its own](import-takes-stale-notes.md)
+- [A repeated import kept the blocks that it had read with other settings](import-repeat-ignores-settings.md)
+- [A corrected import below a fleet said "Imported", and changed nothing](corrected-import-is-ignored.md)
+- [`export` printed the blocks of an import that was refused](refused-import-spoils-export.md)
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
 - [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)
 - [Merging one account's tokens exhausted the heap, at every start](assets-merge-exhausts-the-heap.md)

@@ -25,6 +25,14 @@ public interface BlockInput extends AutoCloseable {
         }
     }
 
+    /** Where blocks come from, which says what they may have of a starting state. */
+    enum Source {
+        FILE,
+        NODE_WITH_STATE,
+        /** Its blocks have only the accounts that they change. */
+        NODE
+    }
+
     /** What a block's number follows in a message, such as "blocks.json, line". It is known once a block has been read. */
     String label();
 
@@ -32,9 +40,11 @@ public interface BlockInput extends AutoCloseable {
     @Nullable
     Raw next() throws IOException;
 
-    /** False if its first block is known to lack the accounts that it does not change. */
-    default boolean mayBeginLedger() {
-        return true;
+    Source source();
+
+    /** Every setting that decides what it makes of a block, or whether it accepts one. A repeat with others reads all again. */
+    default String settings() {
+        return "";
     }
 
     /** Goes on after that block, if it can tell without reading that it has the same blocks up to there. */

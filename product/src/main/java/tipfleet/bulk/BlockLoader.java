@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +16,7 @@ import tipfleet.bulk.BlockInput.Raw;
 import tipfleet.bulk.LoadedInput.Entry;
 import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
@@ -46,12 +46,14 @@ final class BlockLoader {
 
     private final ObjectStore archive;
     private final ImportNotes<Note> notes;
+    private final ImportClaim claim;
     private final ImportJobs jobs;
     private final LongAdder loadedBlocks;
     private final Semaphore room;
     private final int roomKib;
 
-    BlockLoader(ImportNotes<Note> notes, ImportJobs jobs, LongAdder loadedBlocks) {
+    BlockLoader(ImportNotes<Note> notes, ImportClaim claim, ImportJobs jobs, LongAdder loadedBlocks) {
+        this.claim = claim;
         this.archive = notes.archive();
         this.notes = notes;
         this.jobs = jobs;
@@ -60,18 +62,17 @@ final class BlockLoader {
         room = new Semaphore(roomKib, true);
     }
 
-    /** Empty if the input has no block. */
-    Optional<LoadedInput> load(BlockInput input) throws IOException {
+    LoadedInput load(BlockInput input) throws IOException {
         try (input) {
             Raw raw = input.next();
             if (raw == null) {
-                return Optional.empty();
+                throw new SetupException(input + " has no block. If a command wrote it, see whether that failed");
             }
             Loading loading = new Loading(input, raw);
             for (; raw != null; raw = input.next()) {
                 loading.add(raw);
             }
-            return Optional.of(loading.finish());
+            return loading.finish();
         }
     }
 
@@ -82,19 +83,21 @@ final class BlockLoader {
         private final String id;
         private final Deque<Future<Entry>> started = new ArrayDeque<>();
         private final List<Entry> unnoted = new ArrayList<>();
+        private final List<Hash> kept = new ArrayList<>();
         private List<Entry> earlier = List.of();
         private @Nullable BlockInfo last;
-        private Hash digest = new Hash(0, 0, 0, 0);
         private long count;
 
         Loading(BlockInput input, Raw first) {
             this.input = input;
             label = input.label();
-            id = ImportNotes.name(
-                    Hash.sha256(List.of(label.getBytes(UTF_8), first.bytes().array())));
+            id = ImportNotes.name(Hash.sha256(List.of(
+                    (label + ", " + input.settings()).getBytes(UTF_8),
+                    first.bytes().array())));
         }
 
         void add(Raw raw) throws IOException {
+            claim.requireHeld();
             long index = count + started.size();
             int place = (int) (index % LoadedInput.BLOCKS_PER_NOTE);
             if (place == 0) {
@@ -132,12 +135,7 @@ final class BlockLoader {
                 note();
             }
             return new LoadedInput(
-                    label,
-                    id,
-                    Objects.requireNonNull(last).height() + 1 - count,
-                    count,
-                    digest,
-                    input.mayBeginLedger());
+                    label, Objects.requireNonNull(last).height() + 1 - count, count, kept, input.source());
         }
 
         private Entry upload(Raw raw, @Nullable Entry noted) throws IOException {
@@ -146,7 +144,8 @@ final class BlockLoader {
                 return new Entry(noted.block(), raw.number(), rawDigest, noted.stateFrom());
             }
             Encoded encoded = jobs.compute(() -> encode(raw));
-            ImportJobs.retrying(() -> new ArchivedBlocks(archive).put(encoded.block(), ImportNotes.TIMEOUT));
+            ImportJobs.retrying(
+                    () -> new ArchivedBlocks(archive).stage(encoded.block(), Finality.NONE, ImportNotes.TIMEOUT));
             return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.stateFrom());
         }
 
@@ -174,7 +173,6 @@ final class BlockLoader {
                 LoadedInput.requireChild(last.header(), entry.block(), label + " " + entry.number());
             }
             last = entry.block();
-            digest = Hash.sha256(List.of(digest.toBytes(), last.digest().toBytes()));
             count++;
             loadedBlocks.increment();
             unnoted.add(entry);
@@ -185,6 +183,7 @@ final class BlockLoader {
 
         private void note() throws IOException {
             notes.write(LoadedInput.noteName(id, count - 1), new Note(unnoted));
+            kept.add(notes.keep(new Note(unnoted)));
             unnoted.clear();
         }
     }

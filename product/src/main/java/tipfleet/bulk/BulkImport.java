@@ -2,12 +2,13 @@ package tipfleet.bulk;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Shards;
@@ -15,6 +16,7 @@ import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.build.BulkBuilder;
 import tipfleet.storage.run.Catalog;
@@ -26,23 +28,41 @@ public final class BulkImport implements AutoCloseable {
     /** So many segments are cut before their merges, for every eight machines. It bounds the memory and the unmerged runs. */
     private static final int SEGMENTS_PER_WAVE = 512;
 
-    private static final String LOADED = "loaded";
+    private static final int DELETIONS_AT_ONCE = 64;
 
     record Loaded(List<LoadedInput> inputs) {}
 
     final Archive archive;
     final ImportShare share;
-    final BulkBuilder builder;
     final Shards shards;
     private final RunPolicy policy;
     private final ImportProgress progress = new ImportProgress();
     private final ImportNotes<LoadedInput.Note> blockNotes;
     private final ImportNotes<Loaded> inputNotes;
     private final ImportJobs jobs;
+    private final Path scratch;
+    private final Duration silence;
+    private @Nullable ImportClaim claim;
+    private @Nullable ImportTeam team;
     private List<LoadedInput> inputs = List.of();
+    private List<LoadedInput> ownInputs = List.of();
 
-    public BulkImport(ObjectStore store, FleetId fleet, RunPolicy policy, ImportShare share, int jobCount, Path scratch)
-            throws IOException {
+    public BulkImport(
+            ObjectStore store, FleetId fleet, RunPolicy policy, ImportShare share, int jobCount, Path scratch) {
+        this(store, fleet, policy, share, jobCount, scratch, ImportClaim.SILENCE);
+    }
+
+    /** @param silence how long an import must give no sign of life, before another replaces it */
+    BulkImport(
+            ObjectStore store,
+            FleetId fleet,
+            RunPolicy policy,
+            ImportShare share,
+            int jobCount,
+            Path scratch,
+            Duration silence) {
+        this.scratch = scratch;
+        this.silence = silence;
         this.archive = new Archive(store, () -> fleet);
         this.shards = Shards.ofFleet(fleet.toString());
         this.policy = policy;
@@ -50,7 +70,6 @@ public final class BulkImport implements AutoCloseable {
         blockNotes = new ImportNotes<>(archive, new Codec<>(LoadedInput.Note.class));
         inputNotes = new ImportNotes<>(archive, new Codec<>(Loaded.class));
         jobs = new ImportJobs(jobCount);
-        builder = new BulkBuilder(policy, shards, archive, scratch, jobs);
     }
 
     /** Any thread may ask. */
@@ -61,22 +80,39 @@ public final class BulkImport implements AutoCloseable {
     @Override
     public void close() {
         jobs.close();
+        if (claim != null) {
+            claim.close();
+        }
+    }
+
+    /** The first call claims the archive. */
+    ImportClaim claim() throws IOException {
+        if (claim == null) {
+            progress.doing("making sure that no other import is running");
+            claim = new ImportClaim(archive, share, silence);
+        }
+        return claim;
+    }
+
+    /** Once the blocks are loaded. */
+    ImportTeam team() {
+        return Objects.requireNonNull(team);
     }
 
     /** Uploads this machine's blocks, and waits until the others have uploaded theirs. */
     void load(List<BlockInput> own) throws IOException {
         LongAdder blocks = new LongAdder();
+        BlockLoader loader = new BlockLoader(blockNotes, claim(), jobs, blocks);
         long size = own.stream().mapToLong(BlockInput::size).sum();
         progress.begin(
                 "Loading",
                 blocks,
                 () -> (double) own.stream().mapToLong(BlockInput::position).sum() / size);
-        List<Optional<LoadedInput>> loaded =
-                Parallel.map(own, jobs.count, new BlockLoader(blockNotes, jobs, blocks)::load);
-        inputNotes.write(
-                share.noteName(LOADED),
-                new Loaded(loaded.stream().flatMap(Optional::stream).toList()));
-        inputs = allInputs();
+        ownInputs = Parallel.map(own, jobs.count, loader::load);
+        team = new ImportTeam(claim(), inputNotes.keep(new Loaded(ownInputs)), progress);
+        inputs = Parallel.map(team.inputs(), jobs.count, inputNotes::kept).stream()
+                .flatMap(loaded -> loaded.inputs().stream())
+                .toList();
     }
 
     /** All machines' blocks, from the first. */
@@ -85,40 +121,54 @@ public final class BulkImport implements AutoCloseable {
     }
 
     /**
-     * Indexes the next blocks, as the entries from {@code firstSequence} up to but not including {@code end}.
+     * Indexes the first blocks, as the entries from {@code firstSequence} up to but not including {@code end}.
      *
-     * @param taken gets those entries, some at a time
+     * @param content the digest of all that the import will publish
+     * @param unsealed how many blocks it publishes after those. They are read back
      */
-    Catalog index(JoinedInputs blocks, long firstSequence, long end, Parallel.Action<List<Settled>> taken)
-            throws IOException {
-        Stream<Hash> terms =
-                Stream.concat(inputs.stream().map(LoadedInput::digest), Stream.of(new Hash(0, 0, firstSequence, end)));
-        String plan = ImportNotes.name(Hash.sha256(terms.map(Hash::toBytes).toList()));
-        BulkIndexer indexer = new BulkIndexer(builder, shards, archive, jobs, share, plan, progress, machine -> {
-            requireUnchanged();
-            waitingFor(machine);
-        });
+    Catalog index(Hash content, long firstSequence, long end, int unsealed) throws IOException {
+        Hash plan = Hash.sha256(List.of(content.toBytes(), new Hash(0, 0, firstSequence, end).toBytes()));
+        BulkBuilder builder = new BulkBuilder(policy, shards, archive, scratch, jobs, plan.w0());
+        String notes = ImportNotes.name(plan) + "-" + team().formation();
+        BulkIndexer indexer = new BulkIndexer(builder, shards, archive, jobs, share, notes, progress, team());
+        JoinedInputs blocks = blocks();
         progress.begin(
                 "Indexing",
                 indexer.cutBlocks(),
                 () -> (double) indexer.cutBlocks().sum() / (end - firstSequence));
         for (long next = firstSequence; next < end; next = indexer.catalog().settledCount()) {
             List<Segment> wave = nextWave(blocks, next, end);
-            taken.with(
-                    wave.stream().flatMap(segment -> segment.entries().stream()).toList());
+            claim().requireHeld();
             indexer.add(
                     builder.joinSmall(wave), wave.getLast().entries().getLast().sequence() == end - 1);
         }
         builder.requireArchived(indexer.catalog());
-        requireUnchanged();
+        builder.requireSound(blocks.next(unsealed));
         return indexer.catalog();
     }
 
-    private List<LoadedInput> allInputs() throws IOException {
-        return share.gather(inputNotes, LOADED, this::waitingFor).stream()
-                .flatMap(loaded -> loaded.inputs().stream())
-                .sorted(Comparator.comparing(LoadedInput::digest))
-                .toList();
+    /** For an import that has published its blocks below that height. The log names those now, so their staged marks go. */
+    void finish(long endHeight) throws IOException {
+        LongAdder done = new LongAdder();
+        long count = ownInputs.stream().mapToLong(LoadedInput::count).sum();
+        progress.begin("Published; tidying up", done, () -> (double) done.sum() / count);
+        for (Hash note :
+                ownInputs.stream().flatMap(input -> input.notes().stream()).toList()) {
+            Parallel.forEach(blockNotes.kept(note).entries(), DELETIONS_AT_ONCE, entry -> {
+                if (entry.block().height() < endHeight) {
+                    unmark(entry.block());
+                }
+                done.increment();
+            });
+        }
+        claim().update(own -> own.at(ImportManifest.Stage.FINISHED));
+    }
+
+    private void unmark(BlockInfo block) throws IOException {
+        ImportJobs.retrying(() -> {
+            archive.delete(ArchiveKeys.stagedMark(block.hash(), block.digest()), ImportNotes.TIMEOUT);
+            return block;
+        });
     }
 
     private List<Segment> nextWave(JoinedInputs blocks, long firstSequence, long end) throws IOException {
@@ -133,16 +183,5 @@ public final class BulkImport implements AutoCloseable {
             }
         }
         return wave;
-    }
-
-    /** This machine may have read the note of another's earlier attempt. */
-    private void requireUnchanged() throws IOException {
-        if (!allInputs().equals(inputs)) {
-            throw new IOException("another machine has begun again with other inputs; run this share again");
-        }
-    }
-
-    private void waitingFor(int machine) {
-        progress.doing("waiting for share " + machine + "/" + share.machines());
     }
 }

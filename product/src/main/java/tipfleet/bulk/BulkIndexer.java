@@ -46,7 +46,7 @@ final class BulkIndexer {
     private final ImportShare share;
     private final String plan;
     private final ImportProgress progress;
-    private final ImportShare.Waiting waiting;
+    private final ImportTeam team;
     private final LongAdder cutBlocks = new LongAdder();
     private Catalog catalog = Catalog.EMPTY;
 
@@ -59,7 +59,7 @@ final class BulkIndexer {
             ImportShare share,
             String plan,
             ImportProgress progress,
-            ImportShare.Waiting waiting) {
+            ImportTeam team) {
         this.builder = builder;
         this.shards = shards;
         this.notes = new ImportNotes<>(archive, new Codec<>(Sizes.class));
@@ -67,7 +67,7 @@ final class BulkIndexer {
         this.share = share;
         this.plan = plan;
         this.progress = progress;
-        this.waiting = waiting;
+        this.team = team;
     }
 
     Catalog catalog() {
@@ -162,7 +162,7 @@ final class BulkIndexer {
                             .toList()));
         }
 
-        List<Sizes> all = share.gather(notes, step, waiting);
+        List<Sizes> all = team.gather(notes, step);
         return IntStream.range(0, runs.size())
                 .mapToObj(index -> runs.get(index)
                         .withBytes(all.stream()

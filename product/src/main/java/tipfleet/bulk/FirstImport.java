@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.node.FirstRecord;
 import tipfleet.coordinator.raft.LogPosition;
@@ -16,20 +16,24 @@ import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.leader.Policy;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.RecoveryKeys;
+import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.LogPages;
 import tipfleet.storage.run.Catalog;
 
 /** Fills an archive that no fleet has run on. Nothing counts until its record is there. */
 public final class FirstImport {
     private static final int WRITES_AT_ONCE = 64;
+    private static final int PAGES_PER_BATCH = 1_024;
+    private static final String PLACE = "first";
 
     private final BulkImport bulk;
     private final Archive archive;
-    private final List<Settled> lastPage = new ArrayList<>();
 
     public FirstImport(BulkImport bulk) {
         this.bulk = bulk;
@@ -38,54 +42,107 @@ public final class FirstImport {
 
     /** Returns the tip that a new fleet will serve. */
     public BlockInfo run(List<BlockInput> inputs) throws IOException {
-        Chain finished = finishedImport();
+        var _ = finishedImport();
+        claimArchive();
         bulk.load(inputs);
         LogHash whole = LogHash.EMPTY;
         for (JoinedInputs blocks = bulk.blocks(); blocks.remaining() > 0; ) {
             whole = plus(whole, blocks.next());
         }
-        if (finished != null && !whole.equals(hashWithWindow(finished))) {
-            throw new SetupException("the archive " + archive + " holds an import of other blocks; give an empty one");
+        Chain chain = finishedImportOf(whole);
+        if (chain == null) {
+            chain = build(whole);
+        } else {
+            bulk.team().meetAt(Stage.PAGED);
         }
-        return (finished == null ? build() : finished).blocks().getLast().block();
+        bulk.finish(Long.MAX_VALUE);
+        return chain.blocks().getLast().block();
+    }
+
+    /** A founder writes its mark and then looks for a manifest, so at least one of the two sees the other. */
+    private void claimArchive() throws IOException {
+        ImportClaim claim = bulk.claim();
+        List<ArchivedCatalogs.Listed> catalogs = new ArchivedCatalogs(archive).list();
+        try {
+            // Listed before anybody had decided, they are left from an import that was given up, and must not be joined
+            // with ours.
+            if (finishedImport() == null && !claim.isDecided(PLACE)) {
+                Parallel.forEach(catalogs, 1, left -> archive.delete(left.key(), ImportNotes.TIMEOUT));
+            }
+        } catch (SetupException e) {
+            claim.withdraw();
+            throw e;
+        }
     }
 
     /** It leaves unsealed the blocks that a fork may still replace. */
-    private Chain build() throws IOException {
-        JoinedInputs blocks = bulk.blocks();
+    private Chain build(LogHash whole) throws IOException {
         DistinctHashes.require(
-                visitor -> bulk.blocks().visitBelow(Long.MAX_VALUE, visitor), blocks.remaining(), bulk.shards);
-        Catalog sealed = bulk.index(blocks, 0, blocks.remaining() - Policy.DEFAULT.forkWindow(), this::writePages);
-        List<BlockInfo> window = new ArrayList<>();
-        while (blocks.remaining() > 0) {
-            window.add(blocks.next());
-        }
-        bulk.builder.requireSound(window);
+                visitor -> bulk.blocks().visitBelow(Long.MAX_VALUE, visitor), whole.count(), bulk.shards);
+        Hash content = bulk.blocks().digestBelow(Long.MAX_VALUE);
+        int window = Policy.DEFAULT.forkWindow();
+        Catalog sealed = bulk.index(content, 0, whole.count() - window, window);
+        bulk.team().meetAt(Stage.INDEXED);
 
-        Chain chain = FirstRecord.chain(sealed, lastPage, window, blocks.stateFrom());
-        if (finishedImport() == null) {
+        bulk.claim().decide(PLACE, content);
+        Chain finished = finishedImportOf(whole);
+        if (finished != null) {
+            return finished;
+        }
+        JoinedInputs blocks = bulk.blocks();
+        List<Settled> lastPage = writePages(blocks, sealed.settledCount());
+        bulk.team().meetAt(Stage.PAGED);
+        Chain chain = FirstRecord.chain(sealed, lastPage, blocks.next(window), blocks.stateFrom());
+        if (finishedImportOf(whole) == null) {
             FirstRecord.publish(archive, sealed, chain);
         }
         return chain;
     }
 
-    private void writePages(List<Settled> entries) throws IOException {
-        List<List<Settled>> pages = Stream.concat(lastPage.stream(), entries.stream())
-                .gather(Gatherers.windowFixed(LogPage.ENTRIES))
-                .toList();
+    /** Writes this machine's share of the pages of so many entries, and returns the last page. */
+    private List<Settled> writePages(JoinedInputs blocks, long count) throws IOException {
         LogPages log = new LogPages(archive, FirstRecord.NO_BLOCKS);
-        Parallel.forEach(bulk.share.of(pages), WRITES_AT_ONCE, page -> ImportJobs.retrying(() -> log.supply(page)));
-        lastPage.clear();
-        lastPage.addAll(pages.getLast());
+        List<Settled> lastPage = List.of();
+        for (long sequence = 0; sequence < count; ) {
+            List<Settled> entries = new ArrayList<>();
+            while (sequence < count && entries.size() < PAGES_PER_BATCH * LogPage.ENTRIES) {
+                entries.add(new Settled(sequence++, blocks.next(), false));
+            }
+            List<List<Settled>> pages = entries.stream()
+                    .gather(Gatherers.windowFixed(LogPage.ENTRIES))
+                    .toList();
+            Parallel.forEach(bulk.share.of(pages), WRITES_AT_ONCE, page -> ImportJobs.retrying(() -> log.supply(page)));
+            lastPage = pages.getLast();
+        }
+        return lastPage;
+    }
+
+    /** Like {@link #finishedImport}, and throws if that is of other blocks. */
+    private @Nullable Chain finishedImportOf(LogHash whole) throws IOException {
+        Chain finished = finishedImport();
+        if (finished != null && !(whole.equals(hashWithWindow(finished)) && hasSameMarks(finished))) {
+            throw new SetupException("the archive " + archive + " holds an import of other blocks; give an empty one");
+        }
+        return finished;
+    }
+
+    private boolean hasSameMarks(Chain finished) throws IOException {
+        JoinedInputs blocks = bulk.blocks();
+        blocks.visitBelow(Long.MAX_VALUE, (_, _) -> {});
+        return blocks.stateFrom()
+                == Objects.requireNonNull(finished.tip()).finality().stateFrom();
     }
 
     /** The chain that an import has published here, if any. */
     private @Nullable Chain finishedImport() throws IOException {
         ArchiveRecords.Stored newest = ArchiveRecords.newestStored(archive, LogPosition.START);
         if (!RecoveryKeys.CLAIMS.newest(archive, 1, ImportNotes.TIMEOUT).isEmpty()
-                || (newest != null && !newest.record().position().equals(FirstRecord.POSITION))) {
+                || (newest == null
+                        ? !archive.list(ArchiveKeys.FOUNDINGS, null, 1, ImportNotes.TIMEOUT)
+                                .isEmpty()
+                        : !newest.record().position().equals(FirstRecord.POSITION))) {
             throw new SetupException("a fleet has run on the archive " + archive
-                    + "; give an empty one, or --dir to import below its first block");
+                    + ", or was created on it; give an empty one, or --dir to import below its first block");
         }
         return newest == null ? null : newest.chain();
     }

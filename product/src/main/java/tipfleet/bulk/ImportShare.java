@@ -1,11 +1,6 @@
 package tipfleet.bulk;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
@@ -17,12 +12,6 @@ public record ImportShare(int number, int machines) {
     public static final ImportShare WHOLE = new ImportShare(1, 1);
 
     private static final int MAX_MACHINES = 1_000;
-    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
-
-    /** Runs while a machine waits for another, and throws to end the wait. */
-    interface Waiting {
-        void check(int machine) throws IOException;
-    }
 
     public ImportShare {
         if (number < 1 || number > machines || machines > MAX_MACHINES) {
@@ -46,18 +35,17 @@ public record ImportShare(int number, int machines) {
         return step + "/" + number + "-of-" + machines;
     }
 
-    /** Every machine's note of that step, in order, once each has written it. */
-    <T> List<T> gather(ImportNotes<T> notes, String step, Waiting waiting) throws IOException {
-        List<T> all = new ArrayList<>();
-        while (all.size() < machines) {
-            Optional<T> note = notes.read(new ImportShare(all.size() + 1, machines).noteName(step));
-            if (note.isPresent()) {
-                all.add(note.get());
-            } else {
-                waiting.check(all.size() + 1);
-                LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
-            }
-        }
-        return all;
+    ImportShare ofMachine(int other) {
+        return new ImportShare(other, machines);
+    }
+
+    /** Whether the two cannot be parts of one import. */
+    boolean excludes(ImportShare other) {
+        return machines != other.machines || number == other.number;
+    }
+
+    @Override
+    public String toString() {
+        return number + "/" + machines;
     }
 }

@@ -53,6 +53,16 @@ public final class InputFile implements BlockInput {
     }
 
     @Override
+    public Source source() {
+        return Source.FILE;
+    }
+
+    @Override
+    public String toString() {
+        return path.toString();
+    }
+
+    @Override
     public @Nullable Raw next() {
         try {
             form = form == null ? open() : form;

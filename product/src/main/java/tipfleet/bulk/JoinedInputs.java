@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.bulk.BlockInput.Source;
 import tipfleet.bulk.LoadedInput.Entry;
 import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
@@ -22,7 +23,9 @@ final class JoinedInputs {
     private final long endHeight;
     private long height;
     private long stateFrom;
+    private @Nullable LoadedInput stateInput;
     private @Nullable BlockInfo last;
+    private Hash digest = new Hash(0, 0, 0, 0);
 
     JoinedInputs(ImportNotes<Note> notes, List<LoadedInput> inputs) {
         if (inputs.isEmpty()) {
@@ -33,7 +36,7 @@ final class JoinedInputs {
                 .sorted(Comparator.comparingLong(LoadedInput::firstHeight))
                 .toList());
         height = waiting.getFirst().firstHeight();
-        if (!waiting.getFirst().mayBeginLedger()) {
+        if (waiting.getFirst().source() == Source.NODE) {
             throw new SetupException(
                     "the ledger would begin at " + waiting.getFirst().label() + " " + height
                             + " without the accounts that it does not change; give that range --state");
@@ -73,6 +76,31 @@ final class JoinedInputs {
         return stateFrom;
     }
 
+    /** Reads on to that height, and returns a digest of the blocks below it and their marks. It does not depend on their inputs' form. */
+    Hash digestBelow(long end) throws IOException {
+        visitBelow(end, (_, _) -> {});
+        return digest;
+    }
+
+    /** Reads on to that block's height, if it is still to come, and throws unless the inputs have the same content there. */
+    void requireContent(BlockInfo imported) throws IOException {
+        requireHash(imported.height(), imported.hash());
+        if (last != null && last.height() == imported.height() && !last.equals(imported)) {
+            throw new SetupException(
+                    "%s: an earlier import has published other content for block %d, which cannot be replaced"
+                            .formatted(open.getFirst().place(last.height()), last.height()));
+        }
+    }
+
+    /** So many blocks, or all that are left. */
+    List<BlockInfo> next(int count) throws IOException {
+        List<BlockInfo> blocks = new ArrayList<>();
+        while (blocks.size() < count && remaining() > 0) {
+            blocks.add(next());
+        }
+        return blocks;
+    }
+
     BlockInfo next() throws IOException {
         open.removeIf(cursor -> cursor.input.endHeight() == height);
         while (!waiting.isEmpty() && waiting.getFirst().firstHeight() == height) {
@@ -91,14 +119,36 @@ final class JoinedInputs {
                 throw new SetupException("block %d differs between %s and %s"
                         .formatted(height, first.place(height), other.place(height)));
             }
-            stateFrom = Math.max(stateFrom, other.at(height).stateFrom());
+            if (other.at(height).stateFrom() > stateFrom) {
+                stateFrom = other.at(height).stateFrom();
+                stateInput = other.input;
+            }
         }
+        requirePartOfState(first);
         if (last != null) {
             LoadedInput.requireChild(last.header(), entry.block(), first.place(height));
         }
         last = entry.block();
+        digest =
+                Hash.sha256(List.of(digest.toBytes(), last.digest().toBytes(), new Hash(0, 0, 0, stateFrom).toBytes()));
         height++;
         return last;
+    }
+
+    /** Only the input that began a starting state has its other parts, unless one file was split into several. */
+    private void requirePartOfState(Cursor next) throws IOException {
+        LoadedInput began = stateInput;
+        if (began != null
+                && height <= stateFrom
+                && open.stream()
+                        .noneMatch(cursor -> cursor.input.source() == began.source()
+                                && (began.source() == Source.FILE
+                                        || cursor.input.firstHeight() == began.firstHeight()))) {
+            throw new SetupException(
+                    ("%s lacks its part of the starting state, which takes the blocks up to %d. Give all of those from the"
+                                    + " same source: as files, or in one range with at least --to %d")
+                            .formatted(next.place(height), stateFrom, stateFrom));
+        }
     }
 
     private final class Cursor {
@@ -113,10 +163,8 @@ final class JoinedInputs {
         Entry at(long wanted) throws IOException {
             long index = wanted - input.firstHeight();
             if (index / LoadedInput.BLOCKS_PER_NOTE != note) {
-                entries = notes.read(LoadedInput.noteName(input.id(), index))
-                        .orElseThrow(() -> new IOException("the archive has lost a note of this import; run it again"))
-                        .entries();
                 note = index / LoadedInput.BLOCKS_PER_NOTE;
+                entries = notes.kept(input.notes().get((int) note)).entries();
             }
             return entries.get((int) (index % LoadedInput.BLOCKS_PER_NOTE));
         }

@@ -8,11 +8,11 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 
 /**
- * An input whose blocks are all in the archive. Notes list them, {@link #BLOCKS_PER_NOTE} at a time, so no memory grows with them.
+ * An input whose blocks are all in the archive. Notes list them, {@link #BLOCKS_PER_NOTE} at a time, so they take little memory.
  *
- * @param digest covers all its blocks
+ * @param notes the digests of those notes
  */
-record LoadedInput(String label, String id, long firstHeight, long count, Hash digest, boolean mayBeginLedger) {
+record LoadedInput(String label, long firstHeight, long count, List<Hash> notes, BlockInput.Source source) {
     static final int BLOCKS_PER_NOTE = 256;
 
     /** @param raw the digest of its bytes in the input, by which a repeat knows it without parsing it */
@@ -24,6 +24,7 @@ record LoadedInput(String label, String id, long firstHeight, long count, Hash d
         return firstHeight + count;
     }
 
+    /** Where a repeat looks for what is loaded already. Any attempt may have written it, so each entry is checked before use. */
     static String noteName(String id, long index) {
         return "inputs/" + id + "/" + HexFormat.of().toHexDigits(index / BLOCKS_PER_NOTE);
     }

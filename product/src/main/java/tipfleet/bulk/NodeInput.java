@@ -31,8 +31,13 @@ public final class NodeInput implements BlockInput {
     }
 
     @Override
-    public boolean mayBeginLedger() {
-        return beginsLedger;
+    public Source source() {
+        return beginsLedger ? Source.NODE_WITH_STATE : Source.NODE;
+    }
+
+    @Override
+    public String settings() {
+        return range.checks() + ", state from " + range.stateFrom();
     }
 
     @Override

@@ -5,12 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -31,31 +34,49 @@ public final class PastImport {
 
     /** Returns what the coordinator must be told. It gives {@code differences} a line for each account that {@link SeamAccounts} finds. */
     public ImportedPast run(List<BlockInput> inputs, Consumer<String> differences) throws IOException {
+        return run(inputs, differences, _ -> {});
+    }
+
+    /** The same, and the import counts as finished only once {@code tell} has returned. */
+    public ImportedPast run(List<BlockInput> inputs, Consumer<String> differences, Parallel.Action<ImportedPast> tell)
+            throws IOException {
         var _ = chain();
         bulk.load(inputs);
+        ImportedPast past = add(differences);
+        tell.with(past);
+        bulk.finish(past.ownFirstHeight());
+        return past;
+    }
+
+    private ImportedPast add(Consumer<String> differences) throws IOException {
         Chain chain = chain();
         Catalog fleets = new ArchivedCatalogs(archive, chain).read();
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
         ImportedPast past = check(chain, own, lowest);
         if (chain.past() != null && chain.past().firstHeight() <= past.firstHeight() && lowest <= past.firstHeight()) {
+            bulk.team().meetAt(Stage.INDEXED);
             return chain.past();
         } else if (past.firstHeight() > lowest) {
             // A run of counts or assets cannot be split, so a past may begin only where an import's runs do.
             throw new SetupException("an earlier import from block %d did not finish; give all the blocks from there on"
                     .formatted(lowest));
         } else if (past.firstHeight() == lowest) {
+            bulk.team().meetAt(Stage.INDEXED);
             return past;
         }
 
         requireDistinctHashes(chain, past, lowest);
-        Catalog imported = bulk.index(bulk.blocks(), past.firstSequence(), lowest - own.height(), _ -> {});
+        Hash content = bulk.blocks().digestBelow(lowest);
+        Catalog imported = bulk.index(content, past.firstSequence(), lowest - own.height(), 0);
         if (lowest == own.height() && bulk.share.number() == 1) {
             new SeamAccounts(archive, imported).compareWith(startingBlocks(chain, own), differences);
         }
         List<SizedRun> runs = imported.runs().stream()
                 .filter(each -> !each.run().kind().equals(Indexes.BALANCES))
                 .toList();
+        bulk.team().meetAt(Stage.INDEXED);
+        bulk.claim().decide("below-" + lowest, content);
         publish(new Catalog(imported.salt(), own, imported.top(), LogHash.EMPTY, runs), lowest);
         return past;
     }
@@ -101,8 +122,17 @@ public final class PastImport {
                         blocks.requireHash(
                                 entry.block().height() - 1, entry.block().parent());
                     }
+                    if (entry.sequence() < 0 && !(first < lowest && carriesState(entry.block(), lowest, chain))) {
+                        blocks.requireContent(entry.block());
+                    }
                 });
         return new ImportedPast(first, own.height(), blocks.stateFrom());
+    }
+
+    /** An older import has such a block without the starting state. */
+    private static boolean carriesState(BlockInfo imported, long lowest, Chain chain) {
+        return imported.height()
+                <= Math.max(lowest, chain.past() == null ? 0 : chain.past().stateFrom());
     }
 
     private void requireDistinctHashes(Chain chain, ImportedPast past, long lowest) throws IOException {

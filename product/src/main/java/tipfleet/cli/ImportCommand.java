@@ -1,6 +1,7 @@
 package tipfleet.cli;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,10 +119,21 @@ final class ImportCommand implements Callable<Integer> {
                 .or(fleet::localArchive)
                 .orElseGet(archive::required)
                 .open()) {
-            ImportedPast past = withProgress(store, id, bulk -> new PastImport(bulk).run(inputs, System.out::println));
-            admin.imported(past);
+            ImportedPast past = withProgress(
+                    store,
+                    id,
+                    bulk -> new PastImport(bulk).run(inputs, System.out::println, added -> tell(admin, added)));
             System.out.println("Imported. From its next block on, the fleet has the history from block "
                     + past.firstHeight() + ".");
+        }
+    }
+
+    private static void tell(AdminClient admin, ImportedPast past) throws IOException {
+        try {
+            admin.imported(past);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the import is stopping");
         }
     }
 

@@ -6,18 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
@@ -27,37 +22,17 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Parallel;
-import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.BinaryBlock;
-import tipfleet.storage.blockfile.RandomBlocks;
-import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.catalog.ArchivedCatalogs;
-import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.store.BlockExport;
 
-class BulkImportTest {
-    /** It merges to the highest level within 32 blocks, and folds. */
-    private static final RunPolicy TINY = new RunPolicy(2, 1, 2, 1 << 20, 3, 2);
-
-    private static final FleetId FLEET = FleetId.parse("0123456789abcdef");
-
-    private final RandomBlocks random = new RandomBlocks(1, 20, 1_000_000);
-    private final List<Block> blocks = Stream.iterate(
-                    random.block(100, Sample.hash(1), 3), parent -> random.child(parent, 3))
-            .limit(300)
-            .toList();
-    private final FakeObjectStore archive = markedArchive();
-
-    @TempDir
-    private Path folder;
-
+class BulkImportTest extends ImportFixture {
     @Test
     void everyFormAndDivisionOfTheBlocksGivesTheSameArchive() throws IOException {
         ByteArrayOutputStream frames = new ByteArrayOutputStream();
@@ -69,7 +44,6 @@ class BulkImportTest {
                 file("last", BinaryBlock.toBytes(blocks.getLast())),
                 file("frames", gzip(frames.toByteArray())),
                 file("windows", windows),
-                file("empty", ""),
                 file("within", lines(60, 70)),
                 file("overlapping", gzip(lines(40, 210).strip().getBytes(UTF_8))));
 
@@ -127,7 +101,9 @@ class BulkImportTest {
                                         blocks.get(10).hash().toString(),
                                         blocks.get(3).hash().toString())));
         assertRefused("zstd: only gzip", file("zstd", HexFormat.of().parseHex("28b52ffd0000")));
-        assertRefused("no block", file("blank", "\n"));
+        assertRefused("blank has no block", file("blank", "\n"));
+        assertRefused("empty has no block", file("empty", ""), start);
+        assertRefused("packed has no block", start, file("packed", gzip(new byte[0])));
         assertThatThrownBy(() -> FleetFounding.create(new Archive(archive, () -> null)))
                 .hasMessageContaining("has not finished");
 
@@ -207,6 +183,19 @@ class BulkImportTest {
         assertThat(archive.keys()).isEqualTo(before);
     }
 
+    @Test
+    void exportPrintsNoBlockOfAnImportThatWasRefused() throws IOException {
+        assertRefused("no input has", file("a", lines(0, 5)), file("b", lines(8, 10)));
+        run(archive, file("a", lines(0, 5)));
+
+        BlockExport export = BlockExport.from(null, archive, ArchiveRecords.newestChain(archive));
+        assertThat(export.block(blocks.get(4).hash())).isEqualTo(blocks.get(4));
+        assertThatThrownBy(() -> export.block(blocks.get(8).hash())).hasMessageContaining("no record of serving it");
+        assertThat(archive.keys())
+                .filteredOn(key -> key.startsWith(ArchiveKeys.STAGED))
+                .hasSize(2);
+    }
+
     /** Every name covers its object's content. */
     private void assertSameAsAPlainImport() throws IOException {
         FakeObjectStore plain = markedArchive();
@@ -215,67 +204,5 @@ class BulkImportTest {
         assertThat(published(archive)).containsExactlyElementsOf(published(plain));
         assertThat(new ArchivedCatalogs(archive).read().runs())
                 .anyMatch(each -> each.run().kind().isBase());
-    }
-
-    private static List<String> published(FakeObjectStore store) {
-        return store.keys().stream()
-                .filter(key -> !key.startsWith(ArchiveKeys.IMPORTS))
-                .toList();
-    }
-
-    private void assertRefused(String pattern, Path... files) {
-        assertThatThrownBy(() -> run(archive, files))
-                .isInstanceOf(SetupException.class)
-                .hasMessageFindingMatch(pattern);
-        assertThat(archive.keys()).noneMatch(key -> key.matches("(records|catalogs)/.*"));
-    }
-
-    private BlockInfo run(ObjectStore store, Path... files) throws IOException {
-        return run(store, ImportShare.WHOLE, List.of(files));
-    }
-
-    private BlockInfo run(ObjectStore store, ImportShare share, List<Path> files) throws IOException {
-        try (BulkImport bulk =
-                new BulkImport(store, FLEET, TINY, share, 2, Files.createTempDirectory(folder, "scratch"))) {
-            return new FirstImport(bulk)
-                    .run(files.stream().<BlockInput>map(InputFile::new).toList());
-        }
-    }
-
-    /** With one fleet's id, since that salts the runs. */
-    private static FakeObjectStore markedArchive() {
-        FakeObjectStore store = new FakeObjectStore();
-        try {
-            new Archive(store, () -> null).mark(FLEET, ImportNotes.TIMEOUT);
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
-        return store;
-    }
-
-    private String lines(int from, int to) throws IOException {
-        return String.join("", Parallel.map(blocks.subList(from, to), 1, BulkImportTest::line));
-    }
-
-    private static String line(Block block) throws IOException {
-        ByteArrayOutputStream json = new ByteArrayOutputStream();
-        BlockJson.write(block, json);
-        return json.toString(UTF_8) + "\n";
-    }
-
-    private static byte[] gzip(byte[] content) throws IOException {
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (OutputStream out = new GZIPOutputStream(packed)) {
-            out.write(content);
-        }
-        return packed.toByteArray();
-    }
-
-    private Path file(String name, String content) throws IOException {
-        return file(name, content.getBytes(UTF_8));
-    }
-
-    private Path file(String name, byte[] content) throws IOException {
-        return Files.write(folder.resolve(name), content);
     }
 }

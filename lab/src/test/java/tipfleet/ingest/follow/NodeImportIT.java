@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tipfleet.lab.fleet.Child;
@@ -46,20 +47,24 @@ class NodeImportIT extends FollowerFixture {
             receipts.addAndGet(method.equals("eth_getBlockReceipts") ? 1 : 0);
             return anvil.answer(method, params);
         })));
-        String[] range = {
-            "--from=10",
-            "--state=" + state,
-            "--accounts-per-block=10",
-            "--jobs=1",
-            folder.resolve("more").toString()
-        };
+        List<String> range = List.of("--from=10", "--state=" + state, "--accounts-per-block=10", "--jobs=1");
+        String bad = Files.writeString(folder.resolve("more"), "no block").toString();
         assertThat(importFrom(node, "--from=10").awaitExit(2)).contains("Give --state");
         assertThat(importFrom(node, "--from=38", "--share=1/1").awaitExit(2)).contains("give that range --state");
-        Files.writeString(folder.resolve("more"), "no block");
-        importFrom(node, range).awaitExit(2);
+        importFrom(node, range, bad, "--trust-traces").awaitExit(2);
         assertThat(receipts.getAndSet(0)).isGreaterThan(30);
+        importFrom(node, range, bad).awaitExit(2);
+        assertThat(receipts.getAndSet(0))
+                .as("with other checks, it reads all again")
+                .isGreaterThan(30);
 
-        Files.writeString(folder.resolve("more"), "");
+        Child rest = importFrom(node, "--from=11", "--share=2/2");
+        assertThat(importFrom(node, range, "--to=10", "--share=1/2").awaitExit(2))
+                .contains("block 11 lacks its part of the starting state");
+        rest.awaitExit(2);
+        importFrom(node, range, bad).awaitExit(2);
+        receipts.set(0);
+
         importFrom(node, range).awaitExit(0);
 
         assertThat(receipts).hasValueLessThan(3);
@@ -67,6 +72,10 @@ class NodeImportIT extends FollowerFixture {
         answers().awaitTip();
         answers().assertSameState("latest");
         assertThat(feed.ledger().stateFrom()).isGreaterThan(10);
+    }
+
+    private Child importFrom(ScriptedServer node, List<String> range, String... more) throws IOException {
+        return importFrom(node, Stream.concat(range.stream(), Stream.of(more)).toArray(String[]::new));
     }
 
     private Child importFrom(ScriptedServer node, String... options) throws IOException {

@@ -66,11 +66,9 @@ public final class FirstRecord {
 
     /** The archive must have the chain's blocks, and the catalog's runs. */
     public static void publish(Archive archive, Catalog sealed, Chain chain) throws IOException {
-        ArchivedCatalogs catalogs = new ArchivedCatalogs(archive, chain);
         if (sealed.top() != null) {
-            catalogs.putTwice(sealed);
+            new ArchivedCatalogs(archive, chain).putTwice(sealed);
         }
-        catalogs.deleteAllBut(sealed);
 
         long term = Terms.of(POSITION.generation(), POSITION.term());
         Snapshot state = new Snapshot(

@@ -2,6 +2,7 @@ package tipfleet.coordinator.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.runtime.control.Seats;
@@ -24,10 +25,8 @@ public final class FleetFounding {
         FleetId fleet = archive.mark(FleetId.random(), TIMEOUT);
         Archive marked = archive.of(fleet);
         ArchiveRecords.Stored newest = ArchiveRecords.newestStored(marked, LogPosition.START);
-        if (newest == null
-                && !marked.list(ArchiveKeys.IMPORTS, null, 1, TIMEOUT).isEmpty()) {
-            throw new SetupException(
-                    "an import into the archive " + archive + " has not finished. Wait for it, or run it again");
+        if (newest == null) {
+            excludeImports(marked);
         }
         // The first two nodes may have elected a leader already, whose records have no block.
         Chain chain = newest == null || newest.record().position().equals(FirstRecord.POSITION) ? null : newest.chain();
@@ -38,6 +37,24 @@ public final class FleetFounding {
                             .formatted(archive, fleet));
         }
         return fleet;
+    }
+
+    /** An import writes its manifest and then looks for this mark, so at least one of the two sees the other. */
+    private static void excludeImports(Archive archive) throws IOException {
+        if (!hasImport(archive)) {
+            String mark = ArchiveKeys.FOUNDINGS + UUID.randomUUID();
+            archive.put(mark, new byte[0], TIMEOUT);
+            if (!hasImport(archive)) {
+                return;
+            }
+            archive.delete(mark, TIMEOUT);
+        }
+        throw new SetupException("an import into the archive " + archive
+                + " has not finished. Wait for it, run it again, or give an empty archive");
+    }
+
+    private static boolean hasImport(Archive archive) throws IOException {
+        return !archive.list(ArchiveKeys.IMPORTS, null, 1, TIMEOUT).isEmpty();
     }
 
     /** For a running node that has no id. A folder of 0.4.0 may draw it; an empty one may only read it. */

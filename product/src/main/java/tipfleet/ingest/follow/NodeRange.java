@@ -17,6 +17,7 @@ public final class NodeRange implements AutoCloseable {
     private final NodeClient client;
     private final EthereumNode node;
     private final BranchReader reader;
+    private final String checks;
     private final StartState state;
     private final BlockHeader first;
     private final long lastHeight;
@@ -46,11 +47,18 @@ public final class NodeRange implements AutoCloseable {
         }
         long chainId = status.chainId();
         StateCheck check = StateCheck.of(chainId, ask(node::isAnvil), settings.trustTraces());
-        reader = new BranchReader(client, chainId, ChainRules.choose(settings.rules(), chainId), check);
+        ChainRules rules = ChainRules.choose(settings.rules(), chainId);
+        checks = "chain " + chainId + ", " + rules + ", " + check;
+        reader = new BranchReader(client, chainId, rules, check);
         first = ask(() -> {
             reader.requireMethods();
             return node.header(from);
         });
+    }
+
+    /** Names the rules by which its blocks are read and checked. */
+    public String checks() {
+        return checks;
     }
 
     public long blockCount() {

@@ -68,11 +68,14 @@ public final class BulkBuilder {
     private final ObjectStore archive;
     private final Path scratch;
     private final Cores cores;
+    private final long owner;
     private final ArchivedRuns archived;
     private final PartFiles files;
 
-    public BulkBuilder(RunPolicy policy, Shards shards, ObjectStore archive, Path scratch, Cores cores)
+    /** @param owner goes into every run's name, so that no fleet and no other import has a run that this one {@linkplain #delete deletes} */
+    public BulkBuilder(RunPolicy policy, Shards shards, ObjectStore archive, Path scratch, Cores cores, long owner)
             throws IOException {
+        this.owner = owner;
         this.cores = cores;
         this.policy = policy;
         this.shards = shards;
@@ -96,8 +99,12 @@ public final class BulkBuilder {
         Segment first = policy.firstSegment(segment.entries());
         int level = first == null || first.equals(segment) ? 0 : 1;
         return policy.cut(segment, shards, true, true).stream()
-                .map(each -> new SizedRun(each.run(), level, each.bytes()))
+                .map(each -> new SizedRun(owned(each.run()), level, each.bytes()))
                 .toList();
+    }
+
+    private SortedRun owned(SortedRun run) {
+        return new SortedRun(run.kind(), run.first(), run.last(), Shards.mix(run.mark(), owner), run.partBits());
     }
 
     /** Joins the small segments that would be merged next, since one cut of them all spares that merge. */

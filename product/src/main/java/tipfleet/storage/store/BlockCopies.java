@@ -92,7 +92,7 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
         return found.stream().distinct().toList();
     }
 
-    /** A file that the log does not name may be a tip that a recovery took out of it, unless it was only staged for a rewind. */
+    /** A file that the log does not name may be a tip that a recovery took out of it, unless it was only staged for a rewind or an import. */
     private static List<BlockInfo> candidates(ObjectStore archive, Hash hash, boolean logWasRead) throws IOException {
         ArchivedBlocks archived = new ArchivedBlocks(archive);
         List<BlockInfo> candidates = new ArrayList<>();
@@ -109,7 +109,7 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
                     ? "the fleet has no record of serving it"
                     : "the record or log that says whether it was served cannot be read";
             throw new IOException(
-                    "block %s was staged for a rewind, and %s. To print it anyway, delete %s from the archive"
+                    "block %s was staged for a rewind or an import, and %s. To print it anyway, delete %s from the archive"
                             .formatted(hash, why, ArchiveKeys.stagedMark(hash, staged.digest())));
         }
         return candidates;

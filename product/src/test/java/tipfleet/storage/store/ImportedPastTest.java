@@ -104,6 +104,33 @@ class ImportedPastTest {
     }
 
     @Test
+    void otherContentUnderImportedHashesIsRefused() throws IOException {
+        start(7, 1, 2);
+        List<Block> corrected = new ArrayList<>(past.subList(84, 90));
+        importBlocks(corrected.subList(2, 6));
+        corrected.set(4, with(corrected.get(4), corrected.get(4).hash(), List.of()));
+
+        assertThatThrownBy(() -> importBlocks(corrected.subList(2, 6)))
+                .hasMessageContaining("other content for block 98");
+        assertThatThrownBy(() -> importBlocks(corrected)).hasMessageContaining("other content for block 98");
+    }
+
+    @Test
+    void twoMachinesImportOnePastAfterAnother() throws Exception {
+        start(8, 1, 2);
+        writeRecord();
+        for (int first : List.of(86, 82)) {
+            List<ImportedPast> marks = Parallel.mapAll(List.of(0, 1), place -> {
+                Thread.sleep(1_000L * place);
+                return importShare(
+                        past.subList(first + 2 * place, first + 2 * place + 2), new ImportShare(place + 1, 2));
+            });
+            assertThat(marks)
+                    .allMatch(mark -> mark.firstHeight() == past.get(first).height());
+        }
+    }
+
+    @Test
     void anImportThatDiedBeforeItsMarkMustBeRepeatedWithAllItsBlocks() throws IOException {
         start(6, 1, 20);
         ImportedPast whole = importBlocks(past);
@@ -150,11 +177,15 @@ class ImportedPastTest {
 
     private ImportedPast importBlocks(List<Block> blocks) throws IOException {
         writeRecord();
+        return importShare(blocks, ImportShare.WHOLE);
+    }
+
+    private ImportedPast importShare(List<Block> blocks, ImportShare share) throws IOException {
         Path scratch = Files.createTempDirectory(folder, "import");
         try (OutputStream out = Files.newOutputStream(scratch.resolve("blocks"))) {
             Parallel.forEach(blocks, 1, block -> out.write(BranchBody.frame(block)));
         }
-        try (BulkImport bulk = new BulkImport(fleet.bucket, fleet.fleet, fleet.policy, ImportShare.WHOLE, 2, scratch)) {
+        try (BulkImport bulk = new BulkImport(fleet.bucket, fleet.fleet, fleet.policy, share, 2, scratch)) {
             return new PastImport(bulk).run(List.of(new InputFile(scratch.resolve("blocks"))), differences::add);
         }
     }

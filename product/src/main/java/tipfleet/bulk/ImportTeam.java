@@ -1,0 +1,144 @@
+package tipfleet.bulk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import tipfleet.bulk.ImportManifest.Stage;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Parallel;
+
+/** The machines of an import, as one of them sees them. They meet through their manifests and notes. One thread owns it. */
+final class ImportTeam {
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
+
+    private record Member(ImportAttempt attempt, ImportManifest manifest) {}
+
+    private final ImportClaim claim;
+    private final ImportShare share;
+    private final ImportProgress progress;
+
+    /** The last process with this share succeeded, so this one belongs to a new import. */
+    private final boolean followsSuccess;
+
+    private final List<Member> members = new ArrayList<>();
+
+    /** Waits until every machine has loaded its inputs. */
+    ImportTeam(ImportClaim claim, Hash ownInputs, ImportProgress progress) throws IOException {
+        this.claim = claim;
+        this.progress = progress;
+        share = claim.attempt.share();
+        followsSuccess = claim.before.entrySet().stream()
+                .anyMatch(each ->
+                        each.getKey().share().equals(share) && each.getValue().hasReached(Stage.FINISHED));
+
+        claim.update(own -> own.loaded(ownInputs, null));
+        while (!findMembers()) {
+            waitFor(members.size() + 1);
+        }
+        claim.update(own -> own.loaded(ownInputs, allInputs()));
+    }
+
+    /** The digest of each machine's inputs. */
+    List<Hash> inputs() {
+        return members.stream()
+                .map(member -> Objects.requireNonNull(member.manifest().inputs()))
+                .toList();
+    }
+
+    /** Changes whenever the number of machines does, since the others may have deleted runs that these machines' notes name. */
+    long formation() throws IOException {
+        return claim.confirm().stream()
+                .filter(each -> each.share().machines() != share.machines())
+                .mapToLong(ImportAttempt::number)
+                .max()
+                .orElse(0);
+    }
+
+    /** Waits until every machine has come that far with the same inputs. */
+    void meetAt(Stage stage) throws IOException {
+        claim.update(own -> own.at(stage));
+        Hash all = allInputs();
+        var _ = fromEach(machine -> Optional.of(present(machine))
+                .filter(manifest -> manifest.hasReached(stage) && all.equals(manifest.allInputs())));
+    }
+
+    /** Every machine's note of that step, in order, once each has written it. */
+    <T> List<T> gather(ImportNotes<T> notes, String step) throws IOException {
+        return fromEach(machine -> notes.read(share.ofMachine(machine).noteName(step)));
+    }
+
+    private <T> List<T> fromEach(Parallel.Call<Integer, Optional<T>> look) throws IOException {
+        List<T> all = new ArrayList<>();
+        while (all.size() < share.machines()) {
+            Optional<T> found = look.with(all.size() + 1);
+            if (found.isPresent()) {
+                all.add(found.get());
+            } else {
+                requireSameInputs();
+                waitFor(all.size() + 1);
+            }
+        }
+        return all;
+    }
+
+    private void requireSameInputs() throws IOException {
+        for (Member member : members) {
+            ImportShare other = member.attempt().share();
+            Hash now = present(other.number()).inputs();
+            if (now != null && !now.equals(member.manifest().inputs())) {
+                throw new IOException("share " + other + " has begun again with other inputs; run this share again");
+            }
+        }
+    }
+
+    /** That of the process which has that machine's share now. One that has finished may be in its next import already. */
+    private ImportManifest present(int machine) throws IOException {
+        ImportAttempt met = members.get(machine - 1).attempt();
+        ImportAttempt holder =
+                ImportAttempt.holder(claim.confirm(), met.share()).orElse(met);
+        ImportManifest manifest = claim.read(met);
+        return holder.equals(met) || manifest.hasReached(Stage.FINISHED) ? manifest : claim.read(holder);
+    }
+
+    /**
+     * Leaves in {@link #members} those before the first that is missing. A process that has given no sign of life since this one began
+     * may have been stopped for a correction. It counts only if it has published these very inputs, and this share's last process missed
+     * that end.
+     */
+    private boolean findMembers() throws IOException {
+        List<ImportAttempt> attempts = claim.confirm();
+        members.clear();
+        while (members.size() < share.machines()) {
+            Optional<ImportAttempt> holder = ImportAttempt.holder(attempts, share.ofMachine(members.size() + 1));
+            ImportManifest manifest = holder.isEmpty() ? ImportManifest.NEW : claim.read(holder.get());
+            if (manifest.inputs() == null || isOfLastImport(holder.orElseThrow())) {
+                return false;
+            }
+            members.add(new Member(holder.orElseThrow(), manifest));
+        }
+        Hash all = allInputs();
+        members.retainAll(members.stream()
+                .takeWhile(member -> member.manifest().hasReached(Stage.FINISHED)
+                        ? all.equals(member.manifest().allInputs())
+                        : !member.manifest().equals(claim.before.get(member.attempt())))
+                .toList());
+        return members.size() == share.machines();
+    }
+
+    private boolean isOfLastImport(ImportAttempt other) {
+        return followsSuccess
+                && claim.before.getOrDefault(other, ImportManifest.NEW).hasReached(Stage.INDEXED);
+    }
+
+    private Hash allInputs() {
+        return Hash.sha256(inputs().stream().map(Hash::toBytes).toList());
+    }
+
+    private void waitFor(int machine) throws IOException {
+        progress.doing("waiting for share " + share.ofMachine(machine));
+        ImportJobs.pause(LOOK_INTERVAL);
+    }
+}
