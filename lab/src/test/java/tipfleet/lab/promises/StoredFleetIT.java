@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The folders, the archive and a backup that an earlier release wrote, with sealed and merged history. */
 @ParameterizedClass
-@ValueSource(strings = {"0.5.0", "0.6.0"})
+@ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
 class StoredFleetIT {
     private static final int BACKED_UP_HEIGHT = 292;
 
