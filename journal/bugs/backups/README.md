@@ -5,6 +5,7 @@
 **Usual causes:** A copy was trusted without being read, and steps were not ordered for a crash between them.
 
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](backup-copy-lacks-its-tip.md)
+- [An older release's backup ended with 0 on an archive that it could not read](old-tools-take-newer-archive.md)
 - [A chain copied by `export | publish` lost `stateFrom`, so funded accounts had nothing](backup-deep-fork-drops-state-from.md)
 - [A backup could delete a user's own folder among the temporary ones](backup-deletes-a-users-folder.md)
 - [One damaged object made a backup useless, and a killed backup left its temporary files](backup-has-one-record.md)

@@ -2,6 +2,7 @@ package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,12 +15,13 @@ import tipfleet.lab.check.CheckReport;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.lab.record.Publication;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.storage.archive.ArchiveKeys;
 import tools.jackson.databind.JsonNode;
 
-/** Release 0.6.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
+/** Release 0.7.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
 @Tag("long")
 class RollingUpgradeIT {
-    private static final String RELEASE = "adf5333f";
+    private static final String RELEASE = "3f71bab7";
     private static final String HOME = Launcher.HOME.toString();
 
     /** Enough for a segment to be sealed while the two releases run together. */
@@ -37,7 +39,7 @@ class RollingUpgradeIT {
     static void buildTheRelease() throws Exception {
         String script = "git -C \"$0\" archive " + RELEASE + " | tar -x && ./tipfleet --version";
         Launcher.Result build = Launcher.run(new ProcessBuilder("sh", "-c", script, HOME).directory(released.toFile()));
-        assertThat(build.out()).as(build.err()).contains("0.6.0");
+        assertThat(build.out()).as(build.err()).contains("0.7.0");
     }
 
     /** The clients ask the one gateway, so that is replaced while they are not at work. */
@@ -70,7 +72,7 @@ class RollingUpgradeIT {
                 awaitTheRise();
                 tip = growAndFork(tip);
             } else {
-                assertThat(level()).as("beside the old gateway").isEqualTo(FeatureLevel.BASE);
+                assertThat(level()).as("beside the old gateway").isEqualTo(FeatureLevel.ONE);
             }
             CheckReport report = readers.stopAndCheck();
             assertThat(report.anyBroken()).as(report.toString()).isFalse();
@@ -79,8 +81,12 @@ class RollingUpgradeIT {
             awaitTheRise();
             new ArchiveFolder(fleet).awaitBlocks(tip);
             new ArchiveFolder(fleet).awaitSealedHistory();
+            UpFleet.eventually(
+                    () -> Files.readString(directory.resolve("fleet/archive").resolve(ArchiveKeys.MARKER)),
+                    marker -> marker.startsWith("tipfleet archive 2"));
             fleet.ids().forEach(fleet::kill);
             assertTheOldReleaseRefusesTheFolders();
+            assertTheOldToolsRefuse(directory.resolve("fleet/archive"), tip, directory.resolve("copy"));
             fleet.restoreFromTheArchive(this::ofThisRelease);
             assertThat(fleet.query("replica-0", "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
             assertThat(fleet.export("--chain", tip.hash()).out().lines().count())
@@ -117,6 +123,17 @@ class RollingUpgradeIT {
                     command.valueStream().map(JsonNode::asString).toList()));
             assertThat(old.err()).as(role).contains("is of another format");
         }
+    }
+
+    private static void assertTheOldToolsRefuse(Path archive, Block tip, Path copy) throws Exception {
+        String old = released.resolve("tipfleet").toString();
+        Launcher.Result backup = Launcher.run(new ProcessBuilder(old, "backup", archive.toString(), copy.toString()));
+        assertThat(backup.status()).isNotZero();
+        assertThat(backup.err()).contains("a newer tipfleet wrote it");
+        Launcher.Result export =
+                Launcher.run(new ProcessBuilder(old, "export", "--archive", archive.toString(), "--chain", tip.hash()));
+        assertThat(export.status()).isNotZero();
+        assertThat(export.err()).contains("a later release wrote it");
     }
 
     private void upgrade(String node) throws Exception {

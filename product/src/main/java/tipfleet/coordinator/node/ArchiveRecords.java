@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
@@ -42,7 +44,6 @@ import tipfleet.storage.archive.UnreadableObjectException;
  */
 public final class ArchiveRecords implements RecoveryArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveRecords.class);
-    private static final byte[] RECORD_FORMAT = "tipfleet record, version 1".getBytes(UTF_8);
     private static final byte[] CLAIM_FORMAT = "tipfleet claim, version 1".getBytes(UTF_8);
     private static final Codec<Checkpoint> CODEC = new Codec<>(Checkpoint.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -187,10 +188,17 @@ public final class ArchiveRecords implements RecoveryArchive {
     public static Optional<Stored> recordIn(ObjectStore archive, String object) throws IOException {
         byte[] content = ReadBack.get(archive, object, TIMEOUT).orElse(new byte[0]);
         List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
-        Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
+        Checkpoint record = frames.size() == 2
+                        && IntStream.rangeClosed(FeatureLevel.ONE, FeatureLevel.SUPPORTED)
+                                .anyMatch(level -> Arrays.equals(frames.getFirst(), formatName(level)))
                 ? CODEC.decode(frames.getLast())
                 : null;
         return Optional.ofNullable(record).map(found -> new Stored(key(found.position()), Bytes.wrap(content), found));
+    }
+
+    /** A record's version is its chain's feature level, so that no earlier release reads only the part that it knows. */
+    private static byte[] formatName(int level) {
+        return ("tipfleet record, version " + Math.max(level, FeatureLevel.ONE)).getBytes(UTF_8);
     }
 
     private static Chain chainOf(Checkpoint record) {
@@ -200,15 +208,17 @@ public final class ArchiveRecords implements RecoveryArchive {
     /** A generation that has been outbid writes no pages, since its successor may have other entries. */
     private OptionalInt putWithPages(Checkpoint record, Predicate<Checkpoint> forbids) throws IOException {
         String key = key(record.position());
-        byte[] content = ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record));
+        Chain chain = chainOf(record);
+        byte[] content = ChecksummedFrames.frame(formatName(chain.level()), CODEC.encode(record));
         if (!hedged.putIf(
                 key, content, store -> newestOfAnother(store).filter(forbids).isEmpty(), TIMEOUT)) {
             return OptionalInt.empty();
         }
         lastWrittenKey = key;
+        hedged.requireLevel(chain.level(), TIMEOUT);
         int highestClaim = highestRival(null);
         if (highestClaim <= record.position().generation()) {
-            pager.writePagesOf(record);
+            pager.writePagesOf(record.position(), chain);
         }
         return OptionalInt.of(highestClaim);
     }

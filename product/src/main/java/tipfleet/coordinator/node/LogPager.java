@@ -1,7 +1,6 @@
 package tipfleet.coordinator.node;
 
 import java.io.IOException;
-import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogPage;
@@ -21,9 +20,7 @@ final class LogPager {
     }
 
     /** The record must be in the archive, so that no page there has an entry which a later seed could lack. */
-    void writePagesOf(Checkpoint record) throws IOException {
-        LogPosition at = record.position();
-        Chain chain = StateEncoding.snapshot(record.state()).chain();
+    void writePagesOf(LogPosition at, Chain chain) throws IOException {
         Paged before = paged;
         long done = before.generation() == at.generation() && before.term() == at.term() ? before.count() : 0;
         new LogPages(archive, chain)

@@ -134,8 +134,13 @@ final class Leader {
             case Command.ChooseTip choice when choice.term() == term -> choiceCommitted(advanced, now);
             case Command.StartTip start when start.term() == term -> startCommitted(now);
             case Command.ChangeRoster batch when batch.term() == term -> rosterLog.committed();
-            case Command.RaiseLevel _, Command.AdoptLogHash _, Command.ImportPast _, Command.PermitRewind _
-            when advanced -> tellReplicas(now);
+            case Command.RaiseLevel _, Command.ImportPast _
+            when advanced -> {
+                // No tip may follow for long, and whoever reads the archive meanwhile must know.
+                tipChange.writeRecord(now);
+                tellReplicas(now);
+            }
+            case Command.AdoptLogHash _, Command.PermitRewind _ when advanced -> tellReplicas(now);
             case Command.ContinueRewind more
             when more.term() == term -> {
                 crossing.committed(more.step(), now);

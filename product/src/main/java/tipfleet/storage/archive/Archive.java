@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
@@ -27,14 +28,18 @@ import tipfleet.runtime.os.SetupException;
  * <p>The transfer of a file may outlast its timeout if earlier ones have run out of it: see {@link TransferTimes}.
  */
 public final class Archive implements ObjectStore {
-    private static final String MARKER = "tipfleet archive 1\nfleet %s\n";
-    private static final Pattern MARKER_PATTERN = Pattern.compile(MARKER.formatted("([0-9a-f]{16})"));
+    private static final String MARKER = "tipfleet archive %s\nfleet %s\n";
+    private static final Pattern MARKER_PATTERN =
+            Pattern.compile(MARKER.formatted("([1-" + FeatureLevel.SUPPORTED + "])", "([0-9a-f]{16})"));
 
     private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(5);
 
     private final TransferTimes transfers = new TransferTimes();
     private final ObjectStore store;
     private final Supplier<@Nullable FleetId> fleet;
+
+    /** The marker's version when it was last read. */
+    private volatile int markedLevel = FeatureLevel.ONE;
 
     private interface Read<T, E extends IOException> {
         T within(Duration timeout) throws E;
@@ -72,7 +77,18 @@ public final class Archive implements ObjectStore {
             throw new ArchiveAwayException(
                     "the marker of the archive " + store + " is damaged, or a newer tipfleet wrote it");
         }
-        return Optional.of(FleetId.parse(marker.group(1)));
+        markedLevel = Integer.parseInt(marker.group(1));
+        return Optional.of(FleetId.parse(marker.group(2)));
+    }
+
+    /**
+     * Makes every node and tool that does not know that {@link FeatureLevel} refuse the archive, by raising the marker's version to it. It costs
+     * nothing if the last call found that done.
+     */
+    public void requireLevel(int level, Duration timeout) throws ArchiveAwayException {
+        if (markedLevel < level) {
+            put(ArchiveKeys.MARKER, MARKER.formatted(level, fleet.get()).getBytes(UTF_8), timeout);
+        }
     }
 
     /** Gives a store that has no marker to this fleet. Returns the fleet that has it now, which may be an earlier one. */
@@ -85,7 +101,8 @@ public final class Archive implements ObjectStore {
             throw new SetupException(
                     "the archive " + store + " has other things in it and no marker; give an empty folder or prefix");
         }
-        store.putIfAbsent(ArchiveKeys.MARKER, MARKER.formatted(proposed).getBytes(UTF_8), timeout);
+        store.putIfAbsent(
+                ArchiveKeys.MARKER, MARKER.formatted(FeatureLevel.ONE, proposed).getBytes(UTF_8), timeout);
         return marker(timeout).orElseThrow(this::unmarked);
     }
 

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.Generation;
@@ -33,6 +34,7 @@ import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.coordinator.raft.ReplicaChain;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
@@ -382,6 +384,32 @@ class ArchiveRecordsTest {
         List<Settled> log = serve(200, 2);
 
         assertThat(archivedLog()).isEqualTo(log);
+    }
+
+    /** Releases up to 0.7.0 refuse any other version than 1 of either. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "2, 2"})
+    void theMarkerAndTheRecordShutOutTheReleasesThatLackTheChainsLevel(int level, int version) throws IOException {
+        byte[] earlierMarker = store.get(ArchiveKeys.MARKER, TIMEOUT).orElseThrow();
+        Chain chain = level == 0 ? Chain.EMPTY : Chain.EMPTY.apply(new ChainEvent.LevelRaised(level));
+        Bytes state = StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()));
+
+        for (int index = 1; index <= 3; index++) {
+            records.writeRecord(new Checkpoint(new LogPosition(1, 1, index), state))
+                    .join();
+
+            assertThat(store.get(ArchiveKeys.MARKER, TIMEOUT).orElseThrow())
+                    .asString()
+                    .startsWith("tipfleet archive " + version);
+            assertThat(store.get(ArchiveKeys.record(1, 1, index), TIMEOUT).orElseThrow())
+                    .asString()
+                    .contains("tipfleet record, version " + version);
+            assertThat(ArchiveRecords.newestChain(archive)).isEqualTo(chain);
+            if (index == 2) {
+                // As when a backup is put back.
+                store.put(ArchiveKeys.MARKER, earlierMarker, TIMEOUT);
+            }
+        }
     }
 
     /** Serves blocks, with a record after each, and returns the entries that they settle. */

@@ -25,6 +25,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
@@ -93,6 +94,19 @@ class CoordinatorTest implements Effects {
         prove();
         assertThat(announced()).containsOnly(1L);
         assertThat(coordinator.status(now).tip().hash()).isEqualTo(head.hash());
+    }
+
+    @Test
+    void aRiseOfTheLevelAndAnImportedPastAreRecordedThoughNoTipFollows() {
+        serveNext();
+        long before = records;
+
+        raiseLevel();
+        assertThat(records).isEqualTo(before + 1);
+
+        propose(term, new Command.ImportPast(new ImportedPast(0, head.height(), 0)));
+        settle();
+        assertThat(records).isEqualTo(before + 2);
     }
 
     @Test
