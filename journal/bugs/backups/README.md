@@ -6,6 +6,11 @@
 
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](backup-copy-lacks-its-tip.md)
 - [An older release's backup ended with 0 on an archive that it could not read](old-tools-take-newer-archive.md)
+- [A backup that was killed after a rewind left a copy that no longer restored](killed-backup-spoils-pages.md)
+- [A repeated backup ended with 0 on a copy that had rotted](repeat-misses-damage.md)
+- [A slow backup deleted what a later backup, or a restored fleet, needed](overlapping-backups.md)
+- [In a fleet from 0.5.0, the first rewind stopped all backups to the existing copy](first-rewind-stops-backups.md)
+- [`backup` and `export` refused the operator's settings file](operators-file-refused.md)
 - [A chain copied by `export | publish` lost `stateFrom`, so funded accounts had nothing](backup-deep-fork-drops-state-from.md)
 - [A backup could delete a user's own folder among the temporary ones](backup-deletes-a-users-folder.md)
 - [One damaged object made a backup useless, and a killed backup left its temporary files](backup-has-one-record.md)

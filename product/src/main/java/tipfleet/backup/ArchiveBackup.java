@@ -3,15 +3,15 @@ package tipfleet.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.raft.LogPosition;
@@ -19,13 +19,17 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.RewindPoint;
 import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.replica.FolderProof;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -39,10 +43,15 @@ import tipfleet.storage.run.Catalog;
 public final class ArchiveBackup {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    /** In the copy: when the last finished backup began, in milliseconds. */
+    private static final String BEGAN = "backups/1/began";
+
     private final Archive source;
     private final Archive copy;
     private final FleetId fleet;
-    private boolean released;
+    private final Hold hold;
+    private final ObjectStore guarded;
+    private final Set<String> sourcesClaims = ConcurrentHashMap.newKeySet();
 
     /** What the copy restores to, and how many older objects neither side has a sound file of. */
     public record Result(Chain chain, long losses) {}
@@ -54,16 +63,25 @@ public final class ArchiveBackup {
                 .orElseThrow(() -> new SetupException(source + " has no marker, so it is no archive, or not mounted"));
         this.source = new Archive(source, () -> fleet);
         this.copy = new Archive(copy, () -> fleet);
+        hold = new Hold(this.source);
+        guarded = new GuardedCopy(this.copy, this::requireEntitled);
     }
 
     /**
      * Makes or renews the copy, and leaves the source's hold for the caller to {@link #release}.
      *
      * @param patience how long to wait for the next of the tip's blocks to reach the source
+     * @param recheckPeriod within that time, backups read the whole copy again. With zero, each does
      */
-    public Result run(Path scratch, Duration patience) throws IOException {
+    public Result run(Path scratch, Duration patience, Duration recheckPeriod) throws IOException {
         refuseOtherHistory();
-        hold();
+        return hold.during(() -> renew(scratch, patience, recheckPeriod));
+    }
+
+    private Result renew(Path scratch, Duration patience, Duration recheckPeriod) throws IOException {
+        if (copy.marker(TIMEOUT).isPresent() && hold.isIn(copy)) {
+            throw refusal("is the source itself");
+        }
         Moment moment = readMoment();
         ArchiveRecords.Stored record = moment.record();
         if (record.chain().rewind() != null) {
@@ -74,8 +92,10 @@ public final class ArchiveBackup {
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
-        ArchivedCatalogs copies = new ArchivedCatalogs(copy);
-        if (copies.readSound().settledCount() > Math.max(record.chain().settledCount(), earlier.settledCount())) {
+        ArchivedCatalogs copies = new ArchivedCatalogs(guarded);
+        // A backup that was killed after its record may have left a longer catalog, which a rewind has cut.
+        if (new ArchivedCatalogs(copy, earlier).readSound().settledCount()
+                > Math.max(record.chain().settledCount(), earlier.settledCount())) {
             throw refusal("has later history than the source");
         }
         // The copy may have a merged run that the source has lost. But a catalog beyond the copy's own record is of an
@@ -83,7 +103,8 @@ public final class ArchiveBackup {
         List<Catalog> catalogs = new ArrayList<>(moment.catalogs());
         catalogs.addAll(new ArchivedCatalogs(copy, record.chain()).readEachSound(earlier.settledCount()));
 
-        HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalogs, scratch);
+        Recheck recheck = new Recheck(recheckPeriod, lastBegan(), Instant.now());
+        HistoryCopy history = new HistoryCopy(source, guarded, record.chain(), catalogs, recheck, scratch);
         long losses = history.copy(LogPage.firstRemembered(earlier), patience);
         // After the blocks, so that each one that was copied has its mark.
         losses += history.copyAll(ArchiveKeys.STAGED);
@@ -92,25 +113,38 @@ public final class ArchiveBackup {
         if (!earlier.restores().containsAll(record.chain().restores())) {
             forgetUndoneMoves();
         }
+        requireEntitled();
+        copy.requireLevel(record.chain().level(), TIMEOUT);
         copies.deleteBeyond(earlier.settledCount());
         history.commit();
         // In this order, a copy never looks like a live archive, whose newest record has no spare.
-        copy.put(ArchiveKeys.SPARE_RECORD, record.content().array(), TIMEOUT);
-        copy.put(record.key(), record.content().array(), TIMEOUT);
+        guarded.put(ArchiveKeys.SPARE_RECORD, record.content().array(), TIMEOUT);
+        guarded.put(record.key(), record.content().array(), TIMEOUT);
 
         for (String older : RecoveryKeys.RECORDS.all(copy, TIMEOUT)) {
             if (older.compareTo(record.key()) > 0) {
-                copy.delete(older, TIMEOUT);
+                guarded.delete(older, TIMEOUT);
             }
         }
         history.prune();
+        copy.put(
+                BEGAN,
+                ChecksummedFrames.frame(
+                        Long.toString(recheck.now().toEpochMilli()).getBytes(UTF_8)),
+                TIMEOUT);
         return new Result(record.chain(), losses);
     }
 
     /** Lets the fleet delete replaced history again. Any thread may call it. */
-    public synchronized void release() throws IOException {
-        released = true;
-        source.delete(ArchiveKeys.HOLD, TIMEOUT);
+    public void release() throws IOException {
+        hold.release();
+    }
+
+    private Instant lastBegan() throws IOException {
+        return ChecksummedFrames.scan(ReadBack.attempt(copy, BEGAN, TIMEOUT).orElse(new byte[0])).payloads().stream()
+                .map(millis -> Instant.ofEpochMilli(Long.parseLong(new String(millis, UTF_8))))
+                .findFirst()
+                .orElse(Instant.EPOCH);
     }
 
     /** A record, and the catalogs of its time. */
@@ -139,7 +173,7 @@ public final class ArchiveBackup {
     private void forgetUndoneMoves() throws IOException {
         for (StoredObject move : copy.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
             if (source.stat(move.key(), TIMEOUT).isEmpty()) {
-                copy.delete(move.key(), TIMEOUT);
+                guarded.delete(move.key(), TIMEOUT);
             }
         }
     }
@@ -157,20 +191,24 @@ public final class ArchiveBackup {
         return record;
     }
 
-    /** One place may have many names, so the hold's content tells whether the copy is the source. */
-    private synchronized void hold() throws IOException {
-        if (released) {
-            throw new InterruptedIOException("the backup was interrupted");
-        }
-        byte[] content = UUID.randomUUID().toString().getBytes(UTF_8);
-        source.put(ArchiveKeys.HOLD, content, TIMEOUT);
-        if (copy.marker(TIMEOUT).isPresent()
-                && Arrays.equals(content, copy.get(ArchiveKeys.HOLD, TIMEOUT).orElse(null))) {
-            throw refusal("is the source itself");
+    private void requireEntitled() throws ArchiveAwayException {
+        hold.require();
+        if (hasHadItsOwnFleet()) {
+            throw new ArchiveAwayException("a fleet has started on " + copy + ", so the backup has stopped");
         }
     }
 
     /** A fleet that runs on the copy first stores a claim there, and claims are never deleted. */
+    private boolean hasHadItsOwnFleet() throws ArchiveAwayException {
+        List<String> claims = RecoveryKeys.CLAIMS.all(copy, TIMEOUT).stream()
+                .filter(key -> ArchiveKeys.claimGeneration(key) > 0)
+                .toList();
+        if (!sourcesClaims.containsAll(claims)) {
+            sourcesClaims.addAll(RecoveryKeys.CLAIMS.all(source, TIMEOUT));
+        }
+        return !sourcesClaims.containsAll(claims);
+    }
+
     private void refuseOtherHistory() throws IOException {
         Optional<FleetId> marked = copy.marker(TIMEOUT);
         if (marked.isEmpty()) {
@@ -178,12 +216,9 @@ public final class ArchiveBackup {
         } else if (!marked.get().equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
-        List<String> claims = RecoveryKeys.CLAIMS.all(copy, TIMEOUT).stream()
-                .filter(key -> ArchiveKeys.claimGeneration(key) > 0)
-                .toList();
         List<String> records = RecoveryKeys.RECORDS.all(copy, TIMEOUT);
         List<String> sources = RecoveryKeys.RECORDS.newest(source, 2, TIMEOUT);
-        if (!RecoveryKeys.CLAIMS.all(source, TIMEOUT).containsAll(claims)) {
+        if (hasHadItsOwnFleet()) {
             throw refusal("has had a coordinator that the source does not know of, so it may be a live archive");
         } else if (!records.isEmpty()
                 && (sources.isEmpty() || records.getFirst().compareTo(sources.getFirst()) < 0)) {
@@ -210,7 +245,9 @@ public final class ArchiveBackup {
             return;
         }
         // The blocks that a rewind gave up stay in the source's history, as abandoned ones.
-        if (FolderProof.rewindOf(earlier, earlier.settledCount(), chain) != null) {
+        RewindPoint rewind = new LogStamp(Terms.generation(earlier.version()), earlier.settledCount()).cutBy(chain);
+        if (rewind != null
+                && new ArchivedLog(copy, earlier).from(rewind.base().sequence()).contains(rewind.base())) {
             return;
         }
         Settled last = earlier.recentSettled().getLast();

@@ -32,6 +32,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchiveRefusedException;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
+import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -67,6 +68,7 @@ public final class HistoryCopy {
     private final ObjectStore source;
     private final ObjectStore copy;
     private final ObjectCopier copier;
+    private final LogPages pages;
     private final Chain chain;
     private final Catalog catalog;
 
@@ -75,11 +77,13 @@ public final class HistoryCopy {
 
     private final List<SortedRun> wholeRuns = new ArrayList<>();
     private final Set<String> sealedSpares = new LinkedHashSet<>();
+    private final List<String> outdatedPages = new ArrayList<>();
     private long[] heldBlocks = {};
     private long losses;
 
     /** The catalogs are the source's and then the copy's, best first. The chain has at least as many entries as each. */
-    public HistoryCopy(ObjectStore source, ObjectStore copy, Chain chain, List<Catalog> catalogs, Path scratch)
+    public HistoryCopy(
+            ObjectStore source, ObjectStore copy, Chain chain, List<Catalog> catalogs, Recheck recheck, Path scratch)
             throws IOException {
         this.source = source;
         this.copy = copy;
@@ -88,7 +92,8 @@ public final class HistoryCopy {
             tops.add(Objects.requireNonNull(each.top()));
             return true;
         });
-        copier = new ObjectCopier(source, copy, scratch);
+        copier = new ObjectCopier(source, copy, recheck, scratch);
+        pages = new LogPages(copy, chain);
     }
 
     /** Copies objects that are small and need no check, under that prefix. Returns how many cannot be read. Each is logged. */
@@ -139,11 +144,18 @@ public final class HistoryCopy {
     /** Deletes what only an earlier backup needed. Call it after the record is written. */
     public void prune() throws IOException {
         new ArchivedCatalogs(copy, chain).deleteAllBut(catalog);
+        for (String page : outdatedPages) {
+            copy.delete(page, TIMEOUT);
+        }
         for (String spare : sealedSpares) {
             // The source keeps a spare for as long as it has no parity for that block.
             if (source.stat(spare, TIMEOUT).isEmpty()) {
                 copy.delete(spare, TIMEOUT);
             }
+        }
+        if (copy.stat(ArchiveKeys.HOLD, TIMEOUT).isPresent()) {
+            LOG.info("the copy keeps its replaced runs for now, since it is being backed up itself");
+            return;
         }
         for (RunSweep sweep = new RunSweep(copy, SWEEP_TIMEOUT); !sweep.hasEnded(); ) {
             for (SortedRun run : sweep.next()) {
@@ -210,14 +222,17 @@ public final class HistoryCopy {
         }
         if (whole) {
             wholeRuns.add(run);
-        } else if (run.kind().equals(Indexes.BLOCKS)
-                && new ArchivedCatalogs(copy, chain)
-                        .readSound().runs().stream().anyMatch(each -> run.isWiderThan(each.run()))) {
-            // Such a run cannot be cut again, and in the new catalog it would hide the sound ones.
-            throw new IOException(
-                    "the archive's " + run
-                            + " is damaged, so the copy keeps the runs that it replaces, and still restores to what it did before");
+        } else if (run.kind().equals(Indexes.BLOCKS) && isNewToARestorableCopy(run)) {
+            // Such a run cannot be cut again, so the new catalog would be of no use.
+            throw new IOException("the archive's " + run
+                    + " is damaged, so the copy keeps its runs, and still restores to what it did before");
         }
+    }
+
+    private boolean isNewToARestorableCopy(SortedRun run) throws IOException {
+        List<SizedRun> had = new ArchivedCatalogs(copy, chain).readSound().runs();
+        return !RecoveryKeys.RECORDS.newest(copy, 1, TIMEOUT).isEmpty()
+                && had.stream().noneMatch(each -> each.run().equals(run));
     }
 
     /** Looks for each block that the part names. It is read in any case, so it is also mended. Returns false if it cannot be. */
@@ -294,7 +309,7 @@ public final class HistoryCopy {
             } else if (lastLook) {
                 return;
             } else {
-                rest();
+                rest(LOOK_INTERVAL);
             }
         }
     }
@@ -310,28 +325,28 @@ public final class HistoryCopy {
             copyPages(log, catalog.settledCount(), chain.settledCount());
         }
         if (catalog.settledCount() < LogPage.firstRemembered(chain)) {
+            // No run and no replica could give these again.
             List<Settled> unsealed = new ArrayList<>();
             log.forEach(catalog.settledCount(), chain.settledCount(), unsealed::add);
-            new LogPages(copy, chain).writeSpares(unsealed);
+            outdatedPages.addAll(pages.addToCopy(unsealed, ArchiveKeys.SPARE));
         }
     }
 
     private void copyPages(ArchivedLog log, long first, long end) throws IOException {
-        LogPages pages = new LogPages(copy, chain);
         List<Settled> batch = new ArrayList<>();
         log.forEach(first, end, entry -> {
             batch.add(entry);
             if ((entry.sequence() + 1) % (PAGES_AT_ONCE * LogPage.ENTRIES) == 0) {
-                pages.supply(batch);
+                outdatedPages.addAll(pages.addToCopy(batch, ""));
                 batch.clear();
             }
         });
-        pages.supply(batch);
+        outdatedPages.addAll(pages.addToCopy(batch, ""));
     }
 
-    private void lose(String object, String key) {
+    private void lose(String object, String key) throws IOException {
         try {
-            ReadBack.throwIfRefused(source, key, TIMEOUT);
+            var _ = ReadBack.start(source, key, 1, TIMEOUT);
             LOG.error("neither the archive nor the copy has a sound file of {}", object);
         } catch (ArchiveRefusedException e) {
             LOG.error("the copy lacks {}, which may be whole in the archive: {}", object, e.getMessage());
@@ -372,9 +387,9 @@ public final class HistoryCopy {
         }
     }
 
-    private static void rest() throws InterruptedIOException {
+    static void rest(Duration time) throws InterruptedIOException {
         try {
-            Thread.sleep(LOOK_INTERVAL);
+            Thread.sleep(time);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the backup was interrupted");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
@@ -41,27 +42,30 @@ final class ObjectCopier {
 
     private final ObjectStore source;
     private final ObjectStore copy;
+    private final Recheck recheck;
     private final ScratchFiles scratch;
 
-    ObjectCopier(ObjectStore source, ObjectStore copy, Path scratch) {
+    ObjectCopier(ObjectStore source, ObjectStore copy, Recheck recheck, Path scratch) {
+        this.recheck = recheck;
         this.source = source;
         this.copy = copy;
         this.scratch = ScratchFiles.in(scratch);
     }
 
     /**
-     * Gives the copy every object under that prefix. One that both have with the same size is not read.
+     * Gives the copy every object under that prefix. One that both have with the same size is read only if it is due.
      *
      * @return the sizes of the objects that the copy has now, less any that were found damaged
      */
     Map<String, Long> mirror(String prefix, Check check) throws IOException {
-        return mirror(prefix, check, check);
+        return mirror(prefix, check, check, recheck::includes);
     }
 
     /** The same for small objects of any format. The copy's is replaced only if it is the source's, cut short. Returns the keys of those that the source lists but cannot give, and the copy lacks. */
     List<String> mirrorUnchecked(String prefix) throws IOException {
         Set<String> offered = sizes(source, prefix).keySet();
-        Set<String> held = mirror(prefix, (_, _) -> {}, this::requireUncut).keySet();
+        Set<String> held =
+                mirror(prefix, (_, _) -> {}, this::requireUncut, _ -> false).keySet();
         return offered.stream().filter(key -> !held.contains(key)).sorted().toList();
     }
 
@@ -74,20 +78,21 @@ final class ObjectCopier {
         }
     }
 
-    private Map<String, Long> mirror(String prefix, Check ofSource, Check ofCopy) throws IOException {
+    private Map<String, Long> mirror(String prefix, Check ofSource, Check ofCopy, Predicate<String> isDue)
+            throws IOException {
         Map<String, Long> offered = sizes(source, prefix);
         Map<String, Long> held = sizes(copy, prefix);
-        List<String> differing = Stream.concat(offered.keySet().stream(), held.keySet().stream())
+        List<String> doubtful = Stream.concat(offered.keySet().stream(), held.keySet().stream())
                 .distinct()
                 .sorted()
-                .filter(key -> !Objects.equals(offered.get(key), held.get(key)))
+                .filter(key -> isDue.test(key) || !Objects.equals(offered.get(key), held.get(key)))
                 .toList();
-        List<Optional<Long>> secured = Parallel.map(differing, TRANSFERS_AT_ONCE, key -> {
+        List<Optional<Long>> secured = Parallel.map(doubtful, TRANSFERS_AT_ONCE, key -> {
             Optional<Long> kept = held.containsKey(key) ? inspectCopy(key, ofCopy) : Optional.empty();
             return kept.isPresent() || !offered.containsKey(key) ? kept : transfer(key, ofSource);
         });
-        for (int i = 0; i < differing.size(); i++) {
-            String key = differing.get(i);
+        for (int i = 0; i < doubtful.size(); i++) {
+            String key = doubtful.get(i);
             secured.get(i).ifPresentOrElse(size -> held.put(key, size), () -> held.remove(key));
         }
         return held;

@@ -21,8 +21,7 @@ import tipfleet.storage.archive.RcloneStore;
 @Command(
         name = "backup",
         description =
-                "Copy an archive, which may be live, and check the copy. A repeat copies only what is new. Run one"
-                        + " at a time for each archive.")
+                "Copy an archive, which may be live, and check the copy. A repeat copies only what is new or damaged.")
 final class BackupCommand implements Callable<Integer> {
     @Parameters(
             index = "0",
@@ -39,6 +38,14 @@ final class BackupCommand implements Callable<Integer> {
             defaultValue = "30s",
             description = "How long to wait for the next of the tip's blocks, if the archive lacks some.")
     private Duration uploadWait;
+
+    @Option(
+            names = "--recheck-within",
+            paramLabel = "TIME",
+            defaultValue = "0s",
+            description =
+                    "For a copy that is too large to read at each backup: read all of it again over so much time, such as 720h.")
+    private Duration recheckWithin;
 
     @Mixin
     private BucketOptions bucket;
@@ -76,7 +83,7 @@ final class BackupCommand implements Callable<Integer> {
         }
         // From here on it is the one place that cleans up, whether the command ends by itself or by a signal.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(backup, scratch)));
-        return report(backup.run(folder, uploadWait));
+        return report(backup.run(folder, uploadWait, recheckWithin));
     }
 
     private int report(ArchiveBackup.Result result) {

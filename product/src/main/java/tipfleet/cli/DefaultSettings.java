@@ -57,7 +57,7 @@ final class DefaultSettings implements IDefaultValueProvider {
         }
         Map<String, String> settings = files.computeIfAbsent(name, _ -> read(name, command));
         for (String key : settings.keySet()) {
-            if (command.findOption("--" + key) == null && !isForFollow(key, command)) {
+            if (command.findOption("--" + key) == null && !isForAnotherCommand(key, command)) {
                 throw new ParameterException(
                         command.commandLine(),
                         "%s sets '%s', but `%s` has no such option".formatted(name, key, command.qualifiedName()));
@@ -66,10 +66,15 @@ final class DefaultSettings implements IDefaultValueProvider {
         return settings;
     }
 
-    /** The publisher's file is for both commands. */
-    private static boolean isForFollow(String key, CommandSpec command) {
-        return command.userObject() instanceof PublishCommand
-                && CommandSpec.forAnnotatedObject(new FollowCommand(), CommandLine.defaultFactory())
+    /** The publisher's file and the operator's are each for several commands, and some of those need only a part. */
+    private static boolean isForAnotherCommand(String key, CommandSpec command) {
+        Object other = switch (command.userObject()) {
+            case PublishCommand _ -> new FollowCommand();
+            case BackupCommand _, ExportCommand _ -> new RestoreCommand();
+            default -> null;
+        };
+        return other != null
+                && CommandSpec.forAnnotatedObject(other, CommandLine.defaultFactory())
                                 .findOption("--" + key)
                         != null;
     }

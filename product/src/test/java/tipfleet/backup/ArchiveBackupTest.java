@@ -6,7 +6,6 @@ import static tipfleet.storage.archive.Archives.TIMEOUT;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,30 +14,18 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
-import tipfleet.coordinator.node.StateEncoding;
-import tipfleet.coordinator.raft.Checkpoint;
-import tipfleet.coordinator.raft.LogPosition;
-import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
-import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogPage;
-import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.log.ReplicatedState;
-import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchiveRefusedException;
@@ -48,11 +35,9 @@ import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogPages;
-import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.PairIndex;
 import tipfleet.storage.parts.ArchivedRuns;
@@ -64,32 +49,7 @@ import tipfleet.storage.store.StoreSettings;
 import tipfleet.storage.store.Stores;
 
 /** Backups of an archive that a small fleet is writing. */
-class ArchiveBackupTest {
-    private final FakeObjectStore source = new FakeObjectStore();
-    private final FakeObjectStore copy = new FakeObjectStore();
-    private final Archive archive = Archives.over(source);
-    private final RandomBlocks names = new RandomBlocks(1, 8, 100);
-    private Chain chain = Chain.EMPTY.inGeneration(1);
-    private int transactions;
-    private final List<Block> ledger = new ArrayList<>();
-    private Block head;
-    private BlockStore store;
-
-    @TempDir
-    Path folder;
-
-    @BeforeEach
-    void begin() throws IOException {
-        store = Stores.open(folder.resolve("replica"), Stores.TINY, archive, () -> {});
-        serve(2);
-        record();
-    }
-
-    @AfterEach
-    void close() {
-        store.close();
-    }
-
+class ArchiveBackupTest extends BackedUpFleet {
     @Test
     void aFoundingDuringTheBackupCostsTheCopyNoCatalog() throws IOException {
         chain = chain.inGeneration(2);
@@ -199,7 +159,8 @@ class ArchiveBackupTest {
         String key = RecoveryKeys.RECORDS.all(copy, TIMEOUT).getFirst();
         copy.delete(key, TIMEOUT);
 
-        assertThatThrownBy(() -> new ArchiveBackup(copy, new FakeObjectStore()).run(folder, Duration.ZERO))
+        assertThatThrownBy(
+                        () -> new ArchiveBackup(copy, new FakeObjectStore()).run(folder, Duration.ZERO, Duration.ZERO))
                 .hasMessageEndingWith("copy spare-record to " + key);
 
         copy.put(key, copy.get(ArchiveKeys.SPARE_RECORD, TIMEOUT).orElseThrow(), TIMEOUT);
@@ -277,7 +238,7 @@ class ArchiveBackupTest {
         }
         List<String> live = List.copyOf(source.keys());
 
-        assertThatThrownBy(() -> new ArchiveBackup(copy, source).run(folder, Duration.ZERO))
+        assertThatThrownBy(() -> new ArchiveBackup(copy, source).run(folder, Duration.ZERO, Duration.ZERO))
                 .hasMessageContaining("the wrong way round");
 
         assertThat(source.keys()).containsExactlyInAnyOrderElementsOf(live);
@@ -292,7 +253,7 @@ class ArchiveBackupTest {
             backUp(source);
 
             assertThat(new ArchiveBackup(copy, second)
-                            .run(folder, Duration.ZERO)
+                            .run(folder, Duration.ZERO, Duration.ZERO)
                             .chain())
                     .isEqualTo(chain);
         }
@@ -305,7 +266,7 @@ class ArchiveBackupTest {
         serve(3);
         record();
         backUp(source);
-        new ArchiveBackup(copy, second).run(folder, Duration.ZERO);
+        new ArchiveBackup(copy, second).run(folder, Duration.ZERO, Duration.ZERO);
         serve(3);
         record();
         backUp(source);
@@ -316,10 +277,12 @@ class ArchiveBackupTest {
                     }
                     return method.invoke(second, arguments);
                 });
-        assertThatThrownBy(() -> new ArchiveBackup(copy, dying).run(folder, Duration.ZERO))
+        assertThatThrownBy(() -> new ArchiveBackup(copy, dying).run(folder, Duration.ZERO, Duration.ZERO))
                 .hasMessage("killed");
 
-        assertThat(new ArchiveBackup(copy, second).run(folder, Duration.ZERO).chain())
+        assertThat(new ArchiveBackup(copy, second)
+                        .run(folder, Duration.ZERO, Duration.ZERO)
+                        .chain())
                 .isEqualTo(chain);
     }
 
@@ -384,7 +347,9 @@ class ArchiveBackupTest {
         for (String key : from.keys().stream().filter(among).toList()) {
             FakeObjectStore to = new FakeObjectStore();
             from.flipBit(key);
-            assertThat(new ArchiveBackup(from, to).run(folder, Duration.ZERO).losses())
+            assertThat(new ArchiveBackup(from, to)
+                            .run(folder, Duration.ZERO, Duration.ZERO)
+                            .losses())
                     .as(key)
                     .isZero();
             assertThat(to.keys()).as(key).containsAll(blocks);
@@ -412,30 +377,10 @@ class ArchiveBackupTest {
         record();
         backUp(source);
 
-        List<Settled> log = chain.recentSettled();
-        List<Settled> removed = log.subList(5, log.size());
-        ledger.subList(5, ledger.size()).clear();
-        head = names.child(ledger.getLast(), 3);
-        ledger.add(head);
-        BlockInfo end = new ArchivedBlocks(archive).put(EncodedBlock.of(head), TIMEOUT);
-        RewindPlan plan = RewindPlan.of(chain, removed, List.of(end));
-        LogCut cut = LogCut.of(chain, log.subList(0, 5), removed);
-        chain = chain.apply(new ChainEvent.Frozen(new Rewind(
-                        log.get(4).block(),
-                        end,
-                        Finality.NONE,
-                        end.digest(),
-                        plan.abandoned().size(),
-                        cut)))
-                .inGeneration(2);
-        record();
+        RewindPlan plan = beginRewind(5);
         assertThatThrownBy(() -> backUp(source)).hasMessageContaining("in the middle of a rewind");
 
-        while (!chain.isHead(end.hash())) {
-            chain = chain.apply(plan.next(chain, 1));
-        }
-        chain = chain.apply(chain.moveTip(end.hash(), 1, chain.settledCount()));
-        record();
+        finishRewind(plan);
         assertThat(backUp(source).losses()).isZero();
 
         try (BlockStore restored =
@@ -496,10 +441,6 @@ class ArchiveBackupTest {
         }
     }
 
-    private ArchiveBackup.Result backUp(ObjectStore from) throws IOException {
-        return new ArchiveBackup(from, copy).run(folder, Duration.ZERO);
-    }
-
     /** Begins another history, with no lineage. Returns the last one's runs and catalogs, which lose their stamps. */
     private Map<String, byte[]> endHistoryAsRelease050Did() throws IOException {
         Map<String, byte[]> lost = new TreeMap<>();
@@ -520,40 +461,5 @@ class ArchiveBackupTest {
         for (Map.Entry<String, byte[]> object : objects.entrySet()) {
             into.put(object.getKey(), object.getValue(), TIMEOUT);
         }
-    }
-
-    private void serveBeyondTheChainsMemory() throws IOException {
-        for (int i = 0; i < 70; i++) {
-            serveUnsealed(1);
-            record();
-        }
-    }
-
-    private void serve(int blocks) throws IOException {
-        serveUnsealed(blocks);
-        store.upkeep().follow(chain, () -> true, LogWitness.NONE);
-        Stores.work(store);
-    }
-
-    private void serveUnsealed(int blocks) throws IOException {
-        for (int i = 0; i < blocks; i++) {
-            head = head == null ? names.block(0, Stores.ORIGIN, 0) : names.child(head, transactions);
-            ledger.add(head);
-            BlockInfo block = Stores.add(store, head);
-            new ArchivedBlocks(archive).upload(block, store.path(block.hash()), TIMEOUT);
-            chain = chain.apply(new ChainEvent.BlockRegistered(block, Finality.NONE));
-            chain = chain.apply(chain.moveTip(block.hash(), 1, chain.settledCount()));
-            if (chain.settledCount() > store.settledCount()) {
-                store.settle(chain.recentSettled().getLast());
-            }
-        }
-    }
-
-    private void record() {
-        new ArchiveRecords(archive, Runnable::run)
-                .writeRecord(new Checkpoint(
-                        new LogPosition(Terms.generation(chain.version()), 1, chain.epoch()),
-                        StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()))))
-                .join();
     }
 }

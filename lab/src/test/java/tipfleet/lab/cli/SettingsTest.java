@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -131,6 +132,20 @@ class SettingsTest {
                         .<Duration>getValue())
                 .hasSeconds(7);
         assertThatThrownBy(() -> parse(Map.of(), "publish", "--config", write(lines + "prc=1\n"), "-"))
+                .hasMessageContaining("prc");
+    }
+
+    @Test
+    void backupAndExportTakeTheOperatorsFile() throws IOException {
+        String lines = "credentials=.\ncoordinators=c0=localhost:7100\narchive-region=mars-1\n";
+
+        for (CommandSpec command : List.of(
+                parse(Map.of(), "backup", "--config", write(lines), "archive", "copy"),
+                parse(Map.of(), "export", "--config", write(lines), "0x" + "11".repeat(32)))) {
+            assertThat(command.findOption("--archive-region").<String>getValue())
+                    .isEqualTo("mars-1");
+        }
+        assertThatThrownBy(() -> parse(Map.of(), "backup", "--config", write(lines + "prc=1\n"), "archive", "copy"))
                 .hasMessageContaining("prc");
     }
 

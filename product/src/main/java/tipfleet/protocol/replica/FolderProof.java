@@ -76,7 +76,9 @@ public final class FolderProof {
 
     /** The rewind that has cut a chain's first entries short, if no more than rewinds part them from a later chain's. */
     public static @Nullable RewindPoint rewindOf(Chain earlier, long count, Chain later) {
-        return earlier.lineage().isEmpty()
+        // Release 0.5.0 could give two histories one generation. A chain with a log hash has run under later rules
+        // since.
+        return earlier.lineage().isEmpty() && earlier.logHash() == null
                 ? null
                 : new LogStamp(Terms.generation(earlier.version()), count).cutBy(later);
     }

@@ -46,21 +46,6 @@ public final class ReadBack {
         return Objects.requireNonNull(content.get());
     }
 
-    /**
-     * Throws if the store refuses to give the object. Replacing such an object with a sound copy does no harm, but it may be whole, so ask
-     * this before calling it lost or doing without it for good.
-     */
-    public static void throwIfRefused(ObjectStore archive, String key, Duration timeout)
-            throws ArchiveRefusedException {
-        try {
-            var _ = archive.get(key, 0, 1, timeout);
-        } catch (ArchiveRefusedException e) {
-            throw e;
-        } catch (ArchiveAwayException e) {
-            // The caller has met this failure already, and judged it.
-        }
-    }
-
     /** Like {@link #get}, for the start of an object. */
     public static Optional<byte[]> start(ObjectStore archive, String key, int length, Duration timeout)
             throws IOException {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +21,6 @@ import tipfleet.protocol.chain.LogStamp;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
@@ -61,16 +61,43 @@ public final class LogPages {
         return Collections.frequency(Parallel.map(pages(entries), WRITES_AT_ONCE, this::mend), true);
     }
 
-    /** Writes a second copy of each page. It is for a backup's unsealed entries, which no run and no replica could give again. */
-    public void writeSpares(List<Settled> entries) throws IOException {
-        Parallel.map(pages(entries), WRITES_AT_ONCE, page -> put(page, ArchiveKeys.SPARE));
+    /**
+     * Gives a backup's copy these pages, or their spares. The copy may still restore to a history that has others, so those stay, and these
+     * get their generation in their keys.
+     *
+     * @return the keys of those others
+     */
+    public List<String> addToCopy(List<Settled> entries, String suffix) throws IOException {
+        return Parallel.map(pages(entries), WRITES_AT_ONCE, page -> addPage(page, suffix)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<String> addPage(List<Settled> page, String suffix) throws IOException {
+        String usual = key(page.getFirst().sequence()) + suffix;
+        Page found = get(usual);
+        if (found != null && !found.stamp().isOf(chain)) {
+            put(page, "-g%08x%s".formatted(stamp(page).generation(), suffix));
+            return Optional.of(usual);
+        } else if (found == null || !found.entries().equals(page)) {
+            put(page, suffix);
+        }
+        return Optional.empty();
+    }
+
+    private @Nullable Page get(String key) throws IOException {
+        return decode(ReadBack.attempt(archive, key, TIMEOUT).orElse(new byte[0]));
+    }
+
+    private LogStamp stamp(List<Settled> page) {
+        return LogStamp.of(chain, page.getLast().sequence() + 1);
     }
 
     /** The entries from that one to the end of its page; none if no sound page has it. */
     List<Settled> read(long sequence) throws IOException {
         for (StoredObject object : archive.listAll(prefix(sequence), TIMEOUT)) {
-            Page page = decode(ReadBack.attempt(archive, object.key(), TIMEOUT).orElse(new byte[0]));
-            if (page == null || !key(page.first()).equals(ArchiveKeys.original(object.key()))) {
+            Page page = get(object.key());
+            if (page == null || !object.key().startsWith(key(page.first()))) {
                 LOG.warn("{} in the archive is damaged", object.key());
             } else if (!page.stamp().isOf(chain)) {
                 LOG.warn("passing over {} in the archive, which is of another history", object.key());
@@ -104,7 +131,7 @@ public final class LogPages {
 
     private boolean put(List<Settled> page, String suffix) throws IOException {
         byte[] generation = ByteBuffer.allocate(Integer.BYTES)
-                .putInt(LogStamp.of(chain, page.getLast().sequence() + 1).generation())
+                .putInt(stamp(page).generation())
                 .array();
         byte[][] frames = Stream.concat(
                         Stream.of(FORMAT, generation), page.stream().map(SettledRecord::encode))

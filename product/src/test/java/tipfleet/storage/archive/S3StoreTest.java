@@ -158,10 +158,11 @@ class S3StoreTest extends ObjectStoreContract {
     @Test
     void anObjectInColdStorageIsToldFromADamagedOne() throws IOException {
         proxy.fault = Fault.LOST_METADATA;
-        ReadBack.throwIfRefused(store, FaultyProxy.MARK, TIMEOUT);
+        assertThat(ReadBack.start(Archives.over(store), FaultyProxy.MARK, 1, TIMEOUT))
+                .contains(new byte[0]);
 
         proxy.fault = Fault.COLD_STORAGE;
-        assertAway(() -> ReadBack.throwIfRefused(store, FaultyProxy.MARK, TIMEOUT), "InvalidObjectState");
+        assertAway(() -> ReadBack.start(store, FaultyProxy.MARK, 1, TIMEOUT), "InvalidObjectState");
     }
 
     @Test

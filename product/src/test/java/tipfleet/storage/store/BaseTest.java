@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.backup.HistoryCopy;
+import tipfleet.backup.Recheck;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -274,7 +275,8 @@ class BaseTest {
         for (int backup = 0; backup < 2; backup++) {
             grow(25);
             Path scratch = Files.createDirectories(folder.resolve("scratch"));
-            HistoryCopy history = new HistoryCopy(fleet.bucket, copy, fleet.granted(), List.of(catalog()), scratch);
+            HistoryCopy history = new HistoryCopy(
+                    fleet.bucket, copy, fleet.granted(), List.of(catalog()), Recheck.EVERYTHING, scratch);
             assertThat(history.copy(0, Duration.ZERO)).isZero();
             history.commit();
             history.prune();

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.backup.HistoryCopy;
+import tipfleet.backup.Recheck;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -197,7 +198,8 @@ class StoreRewindTest {
 
         FakeObjectStore copy = new FakeObjectStore();
         Path scratch = Files.createDirectories(folder.resolve("scratch"));
-        HistoryCopy history = new HistoryCopy(fleet.bucket, copy, fleet.granted(), List.of(fleet.catalog()), scratch);
+        HistoryCopy history = new HistoryCopy(
+                fleet.bucket, copy, fleet.granted(), List.of(fleet.catalog()), Recheck.EVERYTHING, scratch);
         assertThat(history.copy(0, Duration.ZERO)).isZero();
         history.commit();
         history.prune();

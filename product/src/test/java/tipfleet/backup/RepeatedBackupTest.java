@@ -1,0 +1,312 @@
+package tipfleet.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.storage.archive.Archives.TIMEOUT;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.coordinator.raft.RecoveryArchive.Founder;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.replica.FolderProof;
+import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.run.Catalog;
+
+/** Backups onto a good copy that are killed, overlap, or find it damaged. */
+class RepeatedBackupTest extends BackedUpFleet {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whereverItIsKilledTheCopyRestoresAndCanBeRenewed(boolean afterARewind) throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.ONE));
+        serve(4);
+        if (afterARewind) {
+            // So that a whole page is in no run and no chain.
+            serveBeyondTheChainsMemory();
+            serveBeyondTheChainsMemory();
+        }
+        record();
+        Chain first = backUp(source).chain();
+        List<Settled> firstLog = log(source, first);
+        if (afterARewind) {
+            finishRewind(beginRewind(2));
+        } else {
+            serve(1);
+            record();
+        }
+        Map<Chain, List<Settled>> logs = Map.of(first, firstLog, chain, log(source, chain));
+
+        boolean killed = true;
+        for (int writes = 0; killed; writes++) {
+            FakeObjectStore place = cloneOf(copy);
+            AtomicInteger left = new AtomicInteger(writes);
+            ObjectStore dying = watched(place, call -> {
+                // A block's file is named by its content, so those writes cannot matter.
+                if (call.matches("(put|delete) (?!blocks/).*") && left.getAndDecrement() <= 0) {
+                    throw new ArchiveAwayException("killed");
+                }
+            });
+            try {
+                backUp(source, dying);
+                killed = false;
+            } catch (ArchiveAwayException e) {
+                assertThat(e).hasMessage("killed");
+            }
+
+            assertRestoresToOneOf(logs, place);
+            assertThat(backUp(source, place).losses()).isZero();
+            assertRestoresToOneOf(Map.of(chain, logs.get(chain)), place);
+        }
+    }
+
+    @Test
+    void damageThatKeepsAnObjectsSizeIsMended() throws IOException {
+        serve(5);
+        record();
+        backUp(source);
+        FakeObjectStore sound = cloneOf(copy);
+        List<String> keys = copy.keys().stream()
+                .filter(key -> key.matches("(blocks|runs|parity)/.*"))
+                .toList();
+        for (String key : keys) {
+            byte[] content = copy.get(key, TIMEOUT).orElseThrow().clone();
+            content[Long.BYTES] ^= 1;
+            copy.put(key, content, TIMEOUT);
+        }
+
+        assertThat(backUp(source).losses()).isZero();
+
+        for (String key : keys) {
+            assertThat(copy.get(key, TIMEOUT).orElseThrow())
+                    .as(key)
+                    .isEqualTo(sound.get(key, TIMEOUT).orElseThrow());
+        }
+    }
+
+    @Test
+    void dailyBackupsThatShareTheReadingCoverTheCopyWithinThePeriod() {
+        List<String> keys =
+                IntStream.range(0, 3000).mapToObj(i -> "blocks/" + i).toList();
+        Set<String> read = new HashSet<>();
+        Instant since = Instant.ofEpochSecond(1_800_000_000);
+        for (int day = 0; day < 30; day++) {
+            Recheck recheck = new Recheck(Duration.ofDays(30), since, since.plus(Duration.ofDays(1)));
+            List<String> due = keys.stream().filter(recheck::includes).toList();
+            assertThat(due).hasSizeLessThan(keys.size() / 20);
+            read.addAll(due);
+            since = recheck.now();
+        }
+
+        assertThat(read).hasSameSizeAs(keys);
+    }
+
+    @Test
+    void aSecondBackupGivesWayToARunningOneAndLeavesItsHold() throws IOException {
+        serve(3);
+        record();
+        AtomicBoolean tried = new AtomicBoolean();
+
+        backUp(source, watched(copy, call -> {
+            if (call.equals("put " + ArchiveKeys.SPARE_RECORD)) {
+                await().until(() -> source.keys().contains("hold-heartbeat"));
+                ArchiveBackup second = new ArchiveBackup(source, new FakeObjectStore());
+                assertThatThrownBy(() -> second.run(folder, Duration.ZERO, Duration.ZERO))
+                        .hasMessageStartingWith("another backup");
+                second.release();
+                tried.set(true);
+            }
+        }));
+
+        assertThat(tried).isTrue();
+        assertThat(source.keys()).contains(ArchiveKeys.HOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put catalogs/", "put records/", "delete records/"})
+    void oneThatWasPausedWhileALaterOneRanDoesNotSpoilItsCopy(String pausedAt) throws IOException {
+        serve(3);
+        record();
+        backUp(source);
+        serve(3);
+        record();
+        AtomicBoolean paused = new AtomicBoolean();
+        ObjectStore silent = watched(source, call -> {
+            if (call.equals("put hold-heartbeat")) {
+                throw new ArchiveAwayException("paused");
+            }
+        });
+        ObjectStore overtaken = watched(copy, call -> {
+            if (call.startsWith(pausedAt) && !paused.getAndSet(true)) {
+                serve(11);
+                record();
+                backUp(source);
+            }
+        });
+
+        assertThatThrownBy(() -> backUp(silent, overtaken)).hasMessageContaining("lost its hold");
+
+        assertThat(new ArchivedCatalogs(copy).read()).isEqualTo(new ArchivedCatalogs(source).read());
+        assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    @Test
+    void oneThatWasPausedWhileAFleetWasRestoredOnTheCopyLeavesThatFleetAlone() throws IOException {
+        serve(3);
+        record();
+        backUp(source);
+        serve(8);
+        record();
+        source.put(ArchiveKeys.claim(9, "1".repeat(16)), new byte[1], TIMEOUT);
+        List<String> before = copy.keys();
+        String restores = ArchiveKeys.claim(2, "2".repeat(16));
+        ObjectStore restored = watched(copy, call -> {
+            if (call.startsWith("put blocks/")) {
+                copy.put(restores, new byte[1], TIMEOUT);
+            }
+        });
+
+        assertThatThrownBy(() -> backUp(source, restored)).hasMessageContaining("a fleet has started");
+
+        assertThat(copy.keys())
+                .containsAll(before)
+                .filteredOn(key -> !before.contains(key) && !key.matches("(blocks|parity|members)/.*"))
+                .containsExactly(restores);
+    }
+
+    @Test
+    void aCopyMayBeRenewedWhileItIsBackedUpItself() throws IOException {
+        serve(3);
+        record();
+        Chain first = backUp(source).chain();
+        FakeObjectStore far = new FakeObjectStore();
+        AtomicBoolean paused = new AtomicBoolean();
+
+        ArchiveBackup.Result result = backUp(copy, watched(far, call -> {
+            if (call.startsWith("list blocks/") && !paused.getAndSet(true)) {
+                serve(14);
+                record();
+                backUp(source);
+            }
+        }));
+
+        assertThat(paused).isTrue();
+        assertThat(result.losses()).isZero();
+        assertRestoresToOneOf(Map.of(first, log(source, first)), far);
+    }
+
+    @Test
+    void aNewRunOfHeadersThatTheSourceHasLostDoesNotReplaceTheRestorePoint() throws IOException {
+        Chain first = backUp(source).chain();
+        serve(3);
+        record();
+        for (String key : source.keys()) {
+            if (key.contains("/BLOCKS-") && !copy.keys().contains(key)) {
+                source.delete(key, TIMEOUT);
+            }
+        }
+
+        assertThatThrownBy(() -> backUp(source)).hasMessageContaining("still restores");
+
+        assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(first);
+    }
+
+    @Test
+    void aFleetWithNoLineageRenewsItsCopyAfterARewind() throws IOException {
+        chain = new Chain(
+                        chain.version(),
+                        chain.root(),
+                        chain.blocks(),
+                        chain.staged(),
+                        chain.tip(),
+                        chain.lastFork(),
+                        chain.settledCount(),
+                        chain.recentSettled())
+                .apply(new ChainEvent.LevelRaised(FeatureLevel.ONE))
+                .apply(new ChainEvent.LogHashed(LogHash.EMPTY.plus(chain.recentSettled())));
+        serve(8);
+        record();
+        Chain earlier = backUp(source).chain();
+
+        finishRewind(beginRewind(3));
+
+        assertThat(backUp(source).chain()).isEqualTo(chain);
+        assertThat(FolderProof.rewindOf(earlier, earlier.settledCount(), chain))
+                .as("for a replica's folder")
+                .isNotNull();
+    }
+
+    private ArchiveBackup.Result backUp(ObjectStore from, ObjectStore to) throws IOException {
+        return new ArchiveBackup(from, to).run(folder, Duration.ZERO, Duration.ZERO);
+    }
+
+    /** A restore takes the place, and then finds its record's whole log, every block, and every part that the catalogs name. */
+    private static void assertRestoresToOneOf(Map<Chain, List<Settled>> logs, FakeObjectStore place)
+            throws IOException {
+        FakeObjectStore restored = cloneOf(place);
+        ArchiveRecords.Stored record = ArchiveRecords.newestStored(restored, LogPosition.START);
+        assertThat(new ArchiveRecords(Archives.over(restored), Runnable::run)
+                        .admit(record.record(), new Founder(true, List.of()))
+                        .join())
+                .isEmpty();
+        List<Settled> log = log(restored, record.chain());
+        assertThat(log).isEqualTo(logs.get(record.chain()));
+        Catalog catalog = new ArchivedCatalogs(restored, record.chain()).read();
+        assertThat(catalog.settledCount()).isPositive();
+        assertThat(restored.keys())
+                .containsAll(log.stream()
+                        .map(entry -> ArchiveKeys.block(
+                                entry.block().hash(), entry.block().digest()))
+                        .toList())
+                .containsAll(catalog.allRuns().stream()
+                        .flatMap(each -> each.run().parts())
+                        .map(ArchivedRuns::key)
+                        .toList());
+    }
+
+    private static FakeObjectStore cloneOf(FakeObjectStore place) throws IOException {
+        FakeObjectStore clone = new FakeObjectStore();
+        for (String key : place.keys()) {
+            clone.put(key, place.get(key, TIMEOUT).orElseThrow(), TIMEOUT);
+        }
+        return clone;
+    }
+
+    /** Tells of each call before it is made, as the method's name and its key. */
+    private static ObjectStore watched(ObjectStore place, Parallel.Action<String> before) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    before.with(method.getName() + " " + (arguments == null ? "" : arguments[0]));
+                    try {
+                        return method.invoke(place, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+}
