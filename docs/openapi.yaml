@@ -554,7 +554,7 @@ paths:
                 properties:
                   head: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   tip: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
-                  finalHeight: {type: integer, description: No fork replaces a block at or below it.}
+                  finalHeight: {type: integer, description: "A fork that replaces a block at or below it takes a rewind. Such a block can still be undone, so credit deposits by `finalized`."}
                   stateFrom: {type: integer, description: "The first height at which every account is known, or 0."}
                   safe: {type: [integer, 'null'], description: "The head's mark."}
                   finalized: {type: [integer, 'null'], description: "The head's mark."}
