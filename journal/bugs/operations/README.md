@@ -4,6 +4,7 @@
 
 **Usual causes:** Paths that no test ran as an operator would.
 
+- [`--dir` named an archive that the fleet had left](dir-names-left-archive.md)
 - [One node's credentials can forge answers and destroy history, and a revoked node keeps the secret](a-node-that-lies.md)
 - [One mistyped character in the archive's key file ended every replica and feed](backup-bad-key-file-crashes-nodes.md)
 - [A new key file was never read if its date was old](backup-older-key-file-ignored.md)

@@ -4,6 +4,7 @@
 
 **Usual causes:** A history is identified in several ways (dates, generations, restore ids, lineage), and each has a gap. Slow disks and archives were taken for dead ones.
 
+- [One node without the archive blocked `restore`, or made it fail and go ahead](one-cut-node-fails-restore.md)
 - [The tip goes back when every disk and the archive go back together](backup-everything-goes-back.md)
 - [Six smaller faults of the coordinator](coordinator-leads.md)
 - [One flipped bit in `moves.json` stopped a coordinator node, or put a healthy one out](damaged-moves-file.md)

@@ -13,6 +13,8 @@ import tipfleet.storage.archive.ArchiveLocation;
 
 /** Where the fleet's archive is. */
 public final class ArchiveOptions {
+    private static final String INSIDE = "archive";
+
     @Option(
             names = "--archive",
             paramLabel = "PLACE",
@@ -37,15 +39,19 @@ public final class ArchiveOptions {
 
     /** The archive that a local fleet's nodes were given, or else the one in its folder. */
     static Optional<ArchiveLocation> ofFleet(Path directory) {
-        Path inside = directory.resolve("archive");
-        if (Files.isDirectory(inside) || Files.notExists(directory.resolve(FleetFile.NAME))) {
-            return Optional.of(inside).filter(Files::isDirectory).map(ArchiveLocation::folder);
+        Optional<ArchiveLocation> inside = Optional.of(directory.resolve(INSIDE))
+                .filter(Files::isDirectory)
+                .map(ArchiveLocation::folder);
+        if (Files.notExists(directory.resolve(FleetFile.NAME))) {
+            return inside;
         }
+        FleetFile.Node node = FleetFile.read(directory).nodes().getFirst();
         ArchiveOptions options = new ArchiveOptions();
         new CommandLine(options)
                 .setUnmatchedArgumentsAllowed(true)
-                .parseArgs(
-                        FleetFile.read(directory).nodes().getFirst().command().toArray(String[]::new));
-        return options.given();
+                .parseArgs(node.command().toArray(String[]::new));
+        // The folder may have been moved or copied since its nodes ran.
+        ArchiveLocation insideThen = ArchiveLocation.folder(Path.of(node.data()).resolveSibling(INSIDE));
+        return options.given().filter(given -> !given.equals(insideThen)).or(() -> inside);
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.RewindPermit;
@@ -81,11 +82,8 @@ public final class AdminClient {
     public void restore() throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
-            try {
-                api.post(node.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT);
-            } catch (IOException e) {
-                failures.add(e.getMessage());
-            }
+            var _ = attempt(
+                    node, at -> api.post(at.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT), failures);
         }
         if (failures.size() == nodes.size()) {
             throw noAnswer(failures);
@@ -97,20 +95,28 @@ public final class AdminClient {
         int first = preferred;
         for (int tried = 0; tried < nodes.size(); tried++) {
             int index = (first + tried) % nodes.size();
-            try {
-                T answer = call.on(nodes.get(index));
+            Optional<T> answer = attempt(nodes.get(index), call, failures);
+            if (answer.isPresent()) {
                 preferred = index;
-                return answer;
-            } catch (IOException e) {
-                failures.add(e.getMessage());
-            } catch (ApiException e) {
-                if (!e.retryable()) {
-                    throw e;
-                }
-                failures.add(nodes.get(index).getAuthority() + ": " + e.getMessage());
+                return answer.get();
             }
         }
         throw noAnswer(failures);
+    }
+
+    /** Notes a failure that another node may not have, and throws any other. */
+    private static <T> Optional<T> attempt(URI node, Call<T> call, List<String> failures) throws InterruptedException {
+        try {
+            return Optional.of(call.on(node));
+        } catch (IOException e) {
+            failures.add(e.getMessage());
+        } catch (ApiException e) {
+            if (!e.retryable()) {
+                throw e;
+            }
+            failures.add(node.getAuthority() + ": " + e.getMessage());
+        }
+        return Optional.empty();
     }
 
     private static IOException noAnswer(List<String> failures) {

@@ -1,0 +1,54 @@
+package tipfleet.runtime.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Resources;
+
+class AdminClientTest {
+    private final Resources open = new Resources();
+    private final Credentials credentials = Credentials.generate();
+    private final ApiClient api = open.add(new ApiClient(credentials));
+    private final AtomicInteger permits = new AtomicInteger();
+
+    @AfterEach
+    void stop() {
+        open.close();
+    }
+
+    @Test
+    void aRestoreGoesPastANodeThatLacksTheArchive() throws Exception {
+        URI cutOff = node(false);
+
+        new AdminClient(api, List.of(node(true), cutOff, node(true))).restore();
+
+        assertThat(permits).hasValue(2);
+        assertThatThrownBy(new AdminClient(api, List.of(cutOff))::restore)
+                .hasMessageContaining(cutOff.getAuthority() + ": not mounted");
+    }
+
+    private URI node(boolean hasArchive) {
+        ApiServer server = open.add(ApiServer.bind(Network.loopback(credentials), 0));
+        server.route("POST", "/v1/restore", Set.of(), call -> {
+                    if (!hasArchive) {
+                        throw new ApiException(503, "archive_away", "not mounted");
+                    }
+                    permits.incrementAndGet();
+                    call.respondJson(200, Map.of());
+                })
+                .start();
+        return api.uri(server.endpoint(), "");
+    }
+}
