@@ -263,6 +263,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transfers:
@@ -932,7 +933,7 @@ components:
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
     Absent:
-      description: At this tip there is no such thing (404), or a fork took away the cursor's block (409).
+      description: At this tip there is no such thing (404), a fork took away the cursor's block (409), or the list is too long (413).
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}

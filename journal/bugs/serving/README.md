@@ -5,6 +5,7 @@
 **Usual causes:** Queues and buffers without bounds, and deadlines that counted the server's own pauses against the client.
 
 - [One client's pages took old history from every other client](archive-turns-ignore-clients.md)
+- [One request for a large account's assets froze each replica that was asked](assets-page-stops-the-loop.md)
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](buffered-pipe-holds-dead-branch.md)
 - [A WebSocket client that read steadily was dropped as silent](busy-websocket-dropped.md)
 - [ethers' poller threw at a shortening fork, and a send's fate can be unknown](client-failures.md)
@@ -25,6 +26,7 @@
 - [A client that closed its sending side got a body that stopped short](half-closed-client-gets-cut-answer.md)
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
+- [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
 - [In an overload, a call that changed queues was refused late](moved-call-is-refused-late.md)
 - [A hung disk could stop a whole replica, which then refused nothing](hung-disk-stops-replica.md)
 - [A silent upstream node stopped a WebSocket's subscriptions and other calls](hung-upstream-stops-websocket.md)
@@ -36,6 +38,7 @@
 - [Two responses that named one block differed: an error for `eth_call`, and its result](missing-method-names-block.md)
 - [A replica that had missed a fork told a resumed stream `tooOld`](new-replica-says-too-old.md)
 - [The first lane for a WebSocket's upstream calls refused calls, closed sockets and cut sends](node-lane.md)
+- [Old pages that needed many blocks were refused at every try](old-blocks-read-in-turn.md)
 - [While the archive hung, two clients that paged one old history stopped a replica's other queries](old-page-blocks-event-loop.md)
 - [A block's receipts could not be had though no transaction of it was too large](one-block-result-too-large.md)
 - [One client with no credentials could take service from the rest](one-client-takes-service.md)

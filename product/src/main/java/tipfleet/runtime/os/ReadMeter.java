@@ -9,6 +9,9 @@ import java.util.function.Supplier;
  * since they close the files that other queries are reading.
  */
 public abstract class ReadMeter {
+    /** Making an object of an index's entry, and using it, is about as much work as reading so many bytes. */
+    public static final int ENTRY_BYTES = 128;
+
     private static final ScopedValue<ReadMeter> CURRENT = ScopedValue.newInstance();
 
     /**

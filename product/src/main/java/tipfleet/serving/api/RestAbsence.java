@@ -2,6 +2,7 @@ package tipfleet.serving.api;
 
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.query.Absence;
+import tipfleet.serving.query.AssetsRead;
 import tipfleet.serving.query.ChainView;
 
 /** How REST says that a read found nothing. */
@@ -33,6 +34,13 @@ public record RestAbsence(
                         Status.NOT_FOUND,
                         "state_incomplete",
                         "the starting state is whole only from block " + chain.stateFrom(),
+                        null);
+            case TOO_MANY_ASSETS ->
+                new RestAbsence(
+                        Status.CONTENT_TOO_LARGE,
+                        "too_many_assets",
+                        "the account has over " + AssetsRead.MOST_ASSETS
+                                + " tokens; page through /v1/transfers?account= instead",
                         null);
             case CURSOR_ABANDONED ->
                 new RestAbsence(

@@ -16,5 +16,7 @@ public enum Absence {
     UNKNOWN_TRANSACTION,
     /** An account that the first blocks have not listed yet would pass for an empty one. */
     STATE_INCOMPLETE,
-    CURSOR_ABANDONED
+    CURSOR_ABANDONED,
+    /** The account has over {@link AssetsRead#MOST_ASSETS} tokens. */
+    TOO_MANY_ASSETS
 }

@@ -7,11 +7,13 @@ import java.util.TreeMap;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 
 /** A page of the tokens that an account has ever sent or received, by the height at which it first did, and then by address. */
 public record AssetsRead(Address address, Paging paging) implements PageRead<Address> {
+    /** A page needs all of them in memory, since only that tells a token's first appearance from a later one. */
+    public static final int MOST_ASSETS = 100_000;
+
     /** Its index is its rank among all the account's tokens, which later blocks do not change. */
     private record Ranked(Address asset, long height, int index) {}
 
@@ -19,8 +21,12 @@ public record AssetsRead(Address address, Paging paging) implements PageRead<Add
     public Lookup<Page<Address>> page(ChainView chain) {
         Map<Address, Long> firstHeights = new TreeMap<>();
         ScanRange all = ScanRange.down(chain.tip().height(), chain.firstHeight(), Integer.MAX_VALUE);
-        for (RunEntry entry : chain.snapshot().scan(Indexes.ASSETS, Bytes.wrap(address.toBytes()), all)) {
+        chain.snapshot().scan(Indexes.ASSETS, Bytes.wrap(address.toBytes()), all, entry -> {
             firstHeights.merge(Address.of(entry.value().array()), entry.height(), Math::min);
+            return firstHeights.size() <= MOST_ASSETS;
+        });
+        if (firstHeights.size() > MOST_ASSETS) {
+            return Lookup.absent(Absence.TOO_MANY_ASSETS);
         }
         List<Ranked> rising = new ArrayList<>();
         firstHeights.entrySet().stream()

@@ -1,13 +1,8 @@
 package tipfleet.serving.query;
 
-import java.util.List;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.Prefetcher;
-import tipfleet.storage.index.Indexes;
-import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
-import tipfleet.storage.search.OverlappedReads;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -17,13 +12,8 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
     public Lookup<Page<StoredTransaction>> page(ChainView chain) {
         ScanRange range = paging.range(chain);
         PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
-        Snapshot snapshot = chain.snapshot();
-        if (!range.isEmpty() && range.ascending()) {
-            List<RunEntry> entries = snapshot.scan(Indexes.HISTORY, Bytes.wrap(address.toBytes()), range);
-            boolean _ = OverlappedReads.all(entries, snapshot::transactionOf).allMatch(page::offer);
-        } else if (!range.isEmpty()) {
-            snapshot.history(
-                    address, range.top(), range.pastIndex(), paging.heights().after(), range.limit(), page::offer);
+        if (!range.isEmpty()) {
+            chain.snapshot().history(address, range, page::offer);
         }
         return Lookup.of(page.build(paging::at, chain.historyFrom(paging.heights())));
     }

@@ -44,7 +44,7 @@ public final class RpcException extends RuntimeException {
     /** Throws if the ledger may well have what a read did not find, so that null would be untrue. */
     static void requireKnowable(Absence why, ChainView chain) {
         RpcException error = switch (why) {
-            case ABOVE_TIP, UNKNOWN_BLOCK, UNKNOWN_TRANSACTION, CURSOR_ABANDONED -> null;
+            case ABOVE_TIP, UNKNOWN_BLOCK, UNKNOWN_TRANSACTION, CURSOR_ABANDONED, TOO_MANY_ASSETS -> null;
             case BEFORE_FIRST_BLOCK, MARK_BEFORE_FIRST_BLOCK -> pruned(chain);
             case NO_MARK ->
                 new RpcException(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryPressure;
@@ -68,9 +69,12 @@ public final class SharedHistory {
      * or waits as {@code SlowReads} allows.
      */
     public List<RunEntry> search(Search search, Shards shards) {
-        List<RunEntry> found = new ArrayList<>();
-        long next = local.search(search, shards, found);
-        return search.range().contains(next) ? remote.finish(search, new Findings(found, next), duties) : found;
+        List<RunEntry> here = new ArrayList<>();
+        long next = local.search(search, shards, here);
+        List<RunEntry> found =
+                search.range().contains(next) ? remote.finish(search, new Findings(here, next), duties) : here;
+        ReadMeter.charge((1L + found.size()) * ReadMeter.ENTRY_BYTES);
+        return found;
     }
 
     /** Answers a peer from this disk alone, as far down as it can. */

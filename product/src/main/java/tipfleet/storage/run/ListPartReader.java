@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.EvenSearch;
 import tipfleet.storage.index.MergeRule;
@@ -14,6 +15,9 @@ final class ListPartReader implements PartReader {
     private static final int LONGEST_FIRST_READ_BYTES = 128 * 1024;
 
     private static final int PAGES_BACK_AT_ONCE = 5;
+
+/** What a page is charged. It is only checked and skimmed, and the entries that are taken from it are charged apart. */
+private static final int PAGE_WORK_BYTES = 512;
 
     private final Part part;
     private final Shards shards;
@@ -256,6 +260,7 @@ final class ListPartReader implements PartReader {
                 return false;
             }
             int stop = checkedPosition(++nextPage);
+            ReadMeter.charge(PAGE_WORK_BYTES);
             if (stop > bytesPosition + bytes.length) {
                 bytes = new byte[Math.max(stop - start, Math.min(readBytes, readLimit - start))];
                 bytesPosition = start;

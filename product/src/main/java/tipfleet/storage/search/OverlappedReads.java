@@ -13,9 +13,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.ReadMeter;
@@ -28,20 +25,7 @@ public final class OverlappedReads {
     /** How many items to give {@link #each} at a time, when there are many more. */
     public static final int AT_ONCE = 32;
 
-    private static final int USUAL_BYTES = 1 << 20;
-
     private OverlappedReads() {}
-
-    /** The results in order, of any number of reads of any size. They are made a few at a time, as the stream is consumed. */
-    public static <T, R> Stream<R> all(List<T> items, Function<T, R> read) {
-        return items.stream().gather(Gatherers.windowFixed(AT_ONCE)).flatMap(some -> {
-            List<@Nullable R> small = each(some, USUAL_BYTES, item -> read.apply(item));
-            return IntStream.range(0, some.size()).mapToObj(i -> {
-                R result = small.get(i);
-                return result != null ? result : read.apply(some.get(i));
-            });
-        });
-    }
 
     /**
      * The result of each read, which must have no side effects. It throws as the reads do, and only when all have ended.

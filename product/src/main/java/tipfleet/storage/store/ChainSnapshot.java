@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -25,7 +26,6 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.run.ReferenceCount;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
-import tipfleet.storage.run.Search;
 import tipfleet.storage.search.HistoryUnavailableException;
 
 /**
@@ -200,53 +200,64 @@ final class ChainSnapshot implements Snapshot {
     @Override
     public void history(
             Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
-        history(address, beforeHeight, beforeIndex, -1, limit, wantsMore);
+        history(address, new ScanRange(0, beforeHeight, false, beforeIndex, limit), wantsMore);
     }
 
     @Override
-    public void history(
-            Address address,
-            long beforeHeight,
-            int beforeIndex,
-            long afterHeight,
-            int limit,
-            Predicate<StoredTransaction> wantsMore) {
-        HistoryPage page = new HistoryPage(limit);
-        Key key = Key.of(address);
+    public void history(Address address, ScanRange range, Predicate<StoredTransaction> wantsMore) {
+        HistoryPage page = new HistoryPage(address, range.limit(), files);
         long sealedTop = sealedTop();
-        int depth = Math.min(depth(sealedTop), firstAtOrBelow(afterHeight));
-        var places = historyFilters.candidates(key, firstAtOrBelow(beforeHeight), depth);
+        ScanRange old = range.within(0, sealedTop);
+        ScanRange recent = range.within(sealedTop + 1, header.height());
+        if (range.ascending()) {
+            fillFromRuns(page, old);
+            fillUpward(page, recent);
+        } else {
+            fillDownward(page, recent);
+            fillFromRuns(page, old);
+        }
+        page.read(wantsMore);
+    }
+
+    private void fillFromRuns(HistoryPage page, ScanRange range) {
+        if (page.room() > 0 && !range.isEmpty()) {
+            sealed.pages().fill(page, range.within(bottom(), range.top()));
+        }
+    }
+
+    private void fillUpward(HistoryPage page, ScanRange range) {
+        for (int place = firstAtOrBelow(range.bottom() - 1) - 1;
+                page.room() > 0 && place >= firstAtOrBelow(range.top());
+                place--) {
+            page.addFrom(newestFirst[place], range);
+        }
+    }
+
+    private void fillDownward(HistoryPage page, ScanRange range) {
+        int depth = firstAtOrBelow(range.bottom() - 1);
+        var places = historyFilters.candidates(page.key, firstAtOrBelow(range.top()), depth);
         Prefetcher ahead = new Prefetcher();
         for (int blocksRead = 0; page.room() > 0 && places.hasNext(); blocksRead++) {
             int place = places.next();
             if (blocksRead == 1) {
                 // The first block tells how busy the account is, and so how many more the page will need.
-                int blocks = Math.ceilDiv(page.room(), Math.max(1, limit - page.room()));
-                ahead.run(() -> historyFilters.prefetchEach(key, place, depth, blocks, ahead));
+                int blocks = Math.ceilDiv(page.room(), Math.max(1, range.limit() - page.room()));
+                ahead.run(() -> historyFilters.prefetchEach(page.key, place, depth, blocks, ahead));
             }
-            IndexedBlock block = newestFirst[place];
-            int before = block.info().height() == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK;
-            try {
-                page.addFrom(block.info(), block.file(), block.index(), key, before);
-            } catch (IOException e) {
-                throw files.failed(block.info(), e);
-            }
+            page.addFrom(newestFirst[place], range);
         }
-        long top = Math.min(beforeHeight, sealedTop);
-        if (page.room() > 0 && top > afterHeight) {
-            sealed.fill(
-                    page,
-                    address,
-                    top,
-                    top == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK,
-                    Math.max(afterHeight + 1, bottom()));
-        }
-        page.read(files, wantsMore);
     }
 
     @Override
     public List<RunEntry> scan(Index index, Bytes key, ScanRange range) {
-        return sealed.scans().scan(index, key, range.within(bottom(), header.height()), sealedTop(), this::target);
+        List<RunEntry> found = new ArrayList<>();
+        scan(index, key, range, found::add);
+        return found;
+    }
+
+    @Override
+    public void scan(Index index, Bytes key, ScanRange range, Predicate<RunEntry> wantsMore) {
+        sealed.scans().scan(index, key, range.within(bottom(), header.height()), sealedTop(), this::onChain, wantsMore);
     }
 
     @Override
@@ -272,11 +283,6 @@ final class ChainSnapshot implements Snapshot {
             }
         }
         return count;
-    }
-
-    @Override
-    public StoredTransaction transactionOf(RunEntry entry) {
-        return TransactionPlace.of(onChain(entry.height()), entry).read(files);
     }
 
     @Override
@@ -330,12 +336,6 @@ final class ChainSnapshot implements Snapshot {
 
     private int firstAtOrBelow(long height) {
         return height < 0 ? newestFirst.length : Math.clamp(header.height() - height, 0, newestFirst.length);
-    }
-
-    private BlockSearches.Target target(long height) {
-        int place = firstAtOrBelow(height);
-        return new BlockSearches.Target(
-                onChain(height), place < depth(sealedTop()) ? newestFirst[place].index() : null);
     }
 
     private BlockInfo onChain(long height) {

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.index.CountIndex;
@@ -62,9 +64,9 @@ final class IndexScans {
      */
     CountIndex.Subtotal count(Address account, ScanRange down) {
         Deque<CountIndex.Subtotal> apart = new ArrayDeque<>();
-        for (RunEntry entry : scan(Indexes.COUNTS, Bytes.wrap(account.toBytes()), down, down.top(), _ -> {
-            throw new IllegalStateException("sealed counts need no block");
-        })) {
+        List<RunEntry> entries = new ArrayList<>();
+        scan(Indexes.COUNTS, Bytes.wrap(account.toBytes()), down, down.top(), sealed::block, entries::add);
+        for (RunEntry entry : entries) {
             var some = CountIndex.Subtotal.read(
                     entry.height(), ByteBuffer.wrap(entry.value().array()));
             apart.removeIf(newer -> newer.highest() <= some.highest());
@@ -80,42 +82,49 @@ final class IndexScans {
     }
 
     /** Every height of the range must be on the chain, whose blocks {@code blockAt} gives. */
-    List<RunEntry> scan(
-            Index kind, Bytes key, ScanRange range, long sealedTop, LongFunction<BlockSearches.Target> blockAt) {
+    void scan(
+            Index kind,
+            Bytes key,
+            ScanRange range,
+            long sealedTop,
+            LongFunction<BlockInfo> blockAt,
+            Predicate<RunEntry> wantsMore) {
         if (kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.NEWEST || key.length() != kind.keyBytes()) {
             throw new IllegalArgumentException(kind + " has no list under the key " + key);
         }
         Gap gap = firstGap(kind, range.within(0, sealedTop));
-        if (gap == null) {
-            return scanCovered(kind, key, range, sealedTop, blockAt);
-        }
-        ScanRange covered =
-                range.ascending() ? range.within(0, gap.first() - 1) : range.within(gap.last() + 1, range.top());
-        List<RunEntry> found = scanCovered(kind, key, covered, sealedTop, blockAt);
-        if (found.size() < range.limit()) {
+        ScanRange covered = gap == null
+                ? range
+                : range.ascending() ? range.within(0, gap.first() - 1) : range.within(gap.last() + 1, range.top());
+        if (scanCovered(kind, key, covered, sealedTop, blockAt, wantsMore) && gap != null) {
             throw new NotIndexedException(kind, gap);
         }
-        return found;
     }
 
-    private List<RunEntry> scanCovered(
-            Index kind, Bytes key, ScanRange range, long sealedTop, LongFunction<BlockSearches.Target> blockAt) {
-        List<RunEntry> found = new ArrayList<>();
+    /** Returns whether more entries are wanted than the range has. */
+    private boolean scanCovered(
+            Index kind,
+            Bytes key,
+            ScanRange range,
+            long sealedTop,
+            LongFunction<BlockInfo> blockAt,
+            Predicate<RunEntry> wantsMore) {
         Queue<RunEntry> fromRuns = new ArrayDeque<>();
         boolean runsHaveMore = true;
-        for (ScanRange rest = range; !rest.isEmpty() && found.size() < range.limit(); ) {
-            rest = rest.withLimit(range.limit() - found.size());
+        ScanRange rest = range;
+        while (!rest.isEmpty() && rest.limit() > 0) {
+            List<RunEntry> found = List.of();
             RunEntry entry = fromRuns.poll();
             if (entry != null && !rest.contains(entry.height())) {
                 // Its block's file has given it already.
                 continue;
             }
             if (entry != null && entry.index() != RunEntry.MORE) {
-                found.add(entry);
+                found = List.of(entry);
                 rest = rest.after(entry.height(), entry.index());
             } else if (entry != null || rest.start() > sealedTop) {
                 long height = entry == null ? rest.start() : entry.height();
-                found.addAll(blocks.find(kind, blockAt.apply(height), key, rest));
+                found = blocks.find(kind, blockAt.apply(height), key, rest);
                 rest = rest.from(rest.beyond(height, height));
             } else if (runsHaveMore) {
                 int asked = Math.min(rest.limit(), ScanRange.MOST_ENTRIES);
@@ -125,7 +134,13 @@ final class IndexScans {
             } else {
                 rest = rest.from(rest.beyond(0, sealedTop));
             }
+            for (RunEntry each : found) {
+                if (!wantsMore.test(each)) {
+                    return false;
+                }
+            }
+            rest = rest.withLimit(rest.limit() - found.size());
         }
-        return found;
+        return rest.limit() > 0;
     }
 }

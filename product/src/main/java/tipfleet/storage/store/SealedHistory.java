@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +12,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.Fields;
-import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.history.SharedHistory;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
@@ -36,19 +32,13 @@ final class SealedHistory {
     /** Each item of a page needs its block's header. A power of two. */
     private static final int CACHED_RECORDS = 4096;
 
-    private static final int CACHED_INDEXES = 8;
-
     private final SharedHistory history;
     private final SealedFile sealed;
     private final BlockFiles files;
     private final EvictedMembers members;
     private final IndexScans scans;
+    private final SealedPages pages;
     private final AtomicReferenceArray<@Nullable BlockInfo> byHeight = new AtomicReferenceArray<>(CACHED_RECORDS);
-
-    /** For paging through the busiest accounts, whose runs leave most of each block to the block's own index. */
-    private final AtomicReferenceArray<@Nullable Loaded> indexes = new AtomicReferenceArray<>(CACHED_INDEXES);
-
-    private record Loaded(BlockInfo block, BlockIndex index) {}
 
     SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files, EvictedMembers members) {
         this.members = members;
@@ -56,6 +46,7 @@ final class SealedHistory {
         this.sealed = sealed;
         this.files = files;
         scans = new IndexScans(this, files);
+        pages = new SealedPages(this, files);
     }
 
     Catalog catalog() {
@@ -64,6 +55,10 @@ final class SealedHistory {
 
     EvictedMembers members() {
         return members;
+    }
+
+    SealedPages pages() {
+        return pages;
     }
 
     IndexScans scans() {
@@ -160,49 +155,6 @@ final class SealedHistory {
         return state == null
                 ? Account.unknown(address)
                 : Fields.getState(ByteBuffer.wrap(state.value().array()), address);
-    }
-
-    /** Adds an account's transactions before that place, down to the height {@code bottom}, until the page is full. */
-    void fill(HistoryPage page, Address address, long beforeHeight, int beforeIndex, long bottom) {
-        RunKey key = RunKey.of(shards(), address);
-        long height = beforeHeight;
-        int index = beforeIndex;
-        for (boolean more = true; more && page.room() > 0; ) {
-            int limit = page.room();
-            List<RunEntry> entries = search(Indexes.HISTORY, key, height, index, bottom, limit);
-            more = entries.size() == limit;
-            prefetchBlocks(entries);
-            for (RunEntry entry : entries) {
-                if (entry.height() > height || page.room() == 0) {
-                    continue;
-                }
-                index = entry.height() < height ? Search.WHOLE_BLOCK : index;
-                height = entry.height();
-                if (entry.index() == RunEntry.MORE) {
-                    fillFromBlock(page, address, block(height--), index);
-                    index = Search.WHOLE_BLOCK;
-                } else {
-                    page.add(TransactionPlace.of(block(height), entry));
-                    index = entry.index();
-                }
-            }
-        }
-    }
-
-    private void fillFromBlock(HistoryPage page, Address address, BlockInfo block, int beforeIndex) {
-        int slot = (int) (block.height() % CACHED_INDEXES);
-        try {
-            BlockFile file = files.reader(block);
-            Loaded loaded = indexes.get(slot);
-            if (loaded == null || !loaded.block().equals(block)) {
-                loaded = new Loaded(block, file.loadIndex());
-                indexes.set(slot, loaded);
-            }
-            page.addFrom(block, file, loaded.index(), Key.of(address), beforeIndex);
-        } catch (IOException e) {
-            indexes.set(slot, null);
-            throw files.failed(block, e);
-        }
     }
 
     private @Nullable RunEntry first(Index kind, RunKey key, long top, long bottom) {

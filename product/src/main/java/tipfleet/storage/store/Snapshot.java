@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.index.Index;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.HistoryUnavailableException;
@@ -85,20 +86,11 @@ public interface Snapshot extends AutoCloseable {
     void history(
             Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore);
 
-    /** The same, but only transactions in blocks above {@code afterHeight}. Older history is not read. */
-    default void history(
-            Address address,
-            long beforeHeight,
-            int beforeIndex,
-            long afterHeight,
-            int limit,
-            Predicate<StoredTransaction> wantsMore) {
-        history(
-                address,
-                beforeHeight,
-                beforeIndex,
-                limit,
-                found -> found.block().height() > afterHeight && wantsMore.test(found));
+    /** The same for a range, in its order and up to its limit. History outside it is not read. */
+    default void history(Address address, ScanRange range, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = scan(Indexes.HISTORY, Bytes.wrap(address.toBytes()), range).stream()
+                .map(this::transactionOf)
+                .allMatch(wantsMore);
     }
 
     /** The same, as a list. */
@@ -113,6 +105,11 @@ public interface Snapshot extends AutoCloseable {
      * index does not cover, it throws {@link NotIndexedException}.
      */
     List<RunEntry> scan(Index index, Bytes key, ScanRange range);
+
+    /** The same for a list that may be too long to hold, for as long as {@code wantsMore} says so. */
+    default void scan(Index index, Bytes key, ScanRange range, Predicate<RunEntry> wantsMore) {
+        boolean _ = scan(index, key, range).stream().allMatch(wantsMore);
+    }
 
     /** Whether the index covers all sealed heights of the range. Replicas differ in that while it is being filled in. */
     default boolean covers(Index index, ScanRange range) {

@@ -1,5 +1,13 @@
 package tipfleet.serving.api;
 
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
+import tipfleet.serving.query.AssetsRead;
+import tipfleet.protocol.ledger.Address;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.A7;
@@ -138,7 +146,13 @@ class OpenApiTest {
             }
         }
 
-        assertThat(api.unseen("queries")).isEmpty();
+        replica.gate.mode = Mode.CONFIRM;
+Transaction airdrop = A7.transactions().getFirst().withTransfers(IntStream.rangeClosed(0, AssetsRead.MOST_ASSETS).mapToObj(token -> new Transfer(new Address(1, 0, token), ALICE, ALICE, Amount.ZERO)).toList());
+replica.gate.moveTo(new Block(7, A7.hash(), A7.parent(), 0, List.of(airdrop), List.of(), Bytes.EMPTY));
+String assets = "/v1/accounts/" + ALICE + "/assets";
+api.check("GET", assets, replica.get(assets));
+
+assertThat(api.unseen("queries")).isEmpty();
         assertThat(api.unseen("monitoring")).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package tipfleet.serving.api;
 
+import tipfleet.runtime.os.ReadMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +42,8 @@ public final class PlainScans {
                             Postings.encode(all, !block.ethereum().isEmpty(), 0)));
         }
         if (index.equals(Indexes.ASSETS)) {
-            List<RunEntry> assets = new ArrayList<>();
+            ReadMeter.charge(block.transactions().stream().mapToLong(each -> each.transfers().size()).sum() * ReadMeter.ENTRY_BYTES);
+List<RunEntry> assets = new ArrayList<>();
             block.transactions()
                     .forEach(transaction -> AssetIndex.forEach(TransferRules.of(transaction), holding -> {
                         if (holding.account().equals(Address.of(key.array()))) {

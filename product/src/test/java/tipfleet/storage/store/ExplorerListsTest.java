@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.store.TokenLedger.ACCOUNTS;
 import static tipfleet.storage.store.TokenLedger.TOKENS;
 
-import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,14 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.protocol.chain.Finality;
-import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.serving.admission.TipGate;
-import tipfleet.serving.api.Bodies;
-import tipfleet.serving.api.Route;
-import tipfleet.serving.api.Router;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -39,7 +30,6 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
-import tipfleet.storage.search.SlowReads;
 import tools.jackson.databind.JsonNode;
 
 /** The lists that need the newer indexes, from real stores, against {@link TokenLedger}. */
@@ -200,7 +190,9 @@ class ExplorerListsTest {
         Bytes call = RpcFixture.bytes(RpcFixture.request(
                 "eth_getLogs",
                 "{'fromBlock':'earliest','address':['%s','%s']}".formatted(two.getFirst(), two.getLast())));
-        JsonNode reply = read(
+        JsonNode reply = StoreQueries.read(
+                fleet,
+                ID,
                 at -> ByteBuffer.wrap(new JsonRpc().answer(call.array(), at).body()));
 
         Function<JsonNode, String> summary =
@@ -245,15 +237,6 @@ class ExplorerListsTest {
     }
 
     private JsonNode get(String target) {
-        var query = (Route.Query<?>) Router.route(HttpMethod.GET, target);
-        return read(at -> query.answer(at.newView(), "", new Bodies()).body()).required("data");
-    }
-
-    private JsonNode read(Function<TipGate.Admitted, ByteBuffer> reader) {
-        try (Snapshot snapshot = fleet.stores.get(ID).pin(fleet.chain.getLast().hash())) {
-            var at = new TipGate.Admitted(new Tip(1, null, 0, Finality.NONE), snapshot);
-            ByteBuffer body = SlowReads.allow(System.nanoTime() + TimeUnit.MINUTES.toNanos(5), () -> reader.apply(at));
-            return RpcFixture.JSON.readTree(StandardCharsets.UTF_8.decode(body).toString());
-        }
+        return StoreQueries.get(fleet, ID, target).required("data");
     }
 }

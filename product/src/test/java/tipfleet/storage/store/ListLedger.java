@@ -153,8 +153,16 @@ record ListLedger(List<Block> chain) {
                         .limit(limit)
                         .toList());
 
+        List<StoredTransaction> rising = new ArrayList<>();
+        snapshot.history(address, new ScanRange(height, Long.MAX_VALUE, true, index, limit), rising::add);
+        assertThat(rising)
+                .isEqualTo(expected.reversed().stream()
+                        .filter(each -> each.block().height() > height
+                                || (each.block().height() == height && each.index() > index))
+                        .limit(limit)
+                        .toList());
         List<StoredTransaction> above = new ArrayList<>();
-        snapshot.history(address, Long.MAX_VALUE, 0, height, limit, above::add);
+        snapshot.history(address, ScanRange.down(Long.MAX_VALUE, height + 1, limit), above::add);
         assertThat(above)
                 .isEqualTo(expected.stream()
                         .filter(each -> each.block().height() > height)
