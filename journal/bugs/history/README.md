@@ -26,6 +26,7 @@
 - [After a restore, corrected blocks were sealed with the lost history's past balances](restored-runs-keep-old-content.md)
 - [After a restore, a running replica added the new history's events to the lost one's chain](reused-generation-mixes-histories.md)
 - [A foreign file among the catalogs ended replicas, and stopped every founding](stray-among-catalogs.md)
+- [Paying a look-alike address made an account's sealed count wrong](twin-address-spoils-count.md)
 - [A replica could take up a lost history's catalog before its folder was proved](unproved-store-takes-any-catalog.md)
 - [After 70 minutes, merging took more time and waits rose by half](waits-rise-after-70-minutes.md)
 - [An import dropped the end of a gzip file, and let one hash name two blocks](import-drops-or-repeats-blocks.md)

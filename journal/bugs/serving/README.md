@@ -11,6 +11,7 @@
 - [ethers' poller threw at a shortening fork, and a send's fate can be unknown](client-failures.md)
 - [After a cold start of every node, refusals seemed to take over 2 s, and retried requests failed](cold-start-refuses-late.md)
 - [While the archive hung, a costly call waited 10 s for its refusal](costly-call-waits.md)
+- [A quiet fleet refused counts until its next block](count-refused-until-next-block.md)
 - [A WebSocket's calls got no reply while its server was stopping](draining-websocket-drops-calls.md)
 - [An empty line after a body turned an idle connection into a 408](empty-line-brings-false-408.md)
 - [The manual overstated what ethers does on a WebSocket](ethers-socket-manual.md)
@@ -25,6 +26,7 @@
 - [A greedy client starved one address in 32](greedy-client-starves-its-lane.md)
 - [A client that closed its sending side got a body that stopped short](half-closed-client-gets-cut-answer.md)
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
+- [Histories and counts lacked NFTs, wrapping and creations](history-lacks-nft-transfers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
 - [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
 - [In an overload, a call that changed queues was refused late](moved-call-is-refused-late.md)

@@ -52,7 +52,7 @@ public record Transaction(
         return data.length() + ethereum.length() + TRANSFER_BYTES * transfers.size();
     }
 
-    /** The accounts in whose history it appears, each once. */
+    /** The accounts that its published fields name, each once. Its logs and its receipt may name more. */
     public List<Address> parties() {
         return parties(from, to, transfers);
     }

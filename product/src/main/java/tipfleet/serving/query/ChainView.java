@@ -1,5 +1,6 @@
 package tipfleet.serving.query;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -187,7 +188,9 @@ public final class ChainView {
         return snapshot.account(address, asOf.height());
     }
 
-    /** For reads of one page, which its own limit bounds. */
+    long historyLength(Address address) { return snapshot.historyLength(address, level); }
+
+/** For reads of one page, which its own limit bounds. */
     Snapshot snapshot() {
         return snapshot;
     }
@@ -304,6 +307,7 @@ public final class ChainView {
 
     /** The results that are not null, of reads that are small whatever the ledger holds. They wait for old history side by side. */
     static <T, R> List<R> overlapped(List<T> items, Function<T, @Nullable R> read) {
+if (items.size() == 1) { return Stream.ofNullable(read.apply(items.getFirst())).toList(); }
         return items.stream()
                 .gather(Gatherers.windowFixed(SMALL_READS_AT_ONCE))
                 .flatMap(some -> OverlappedReads.each(some, Integer.MAX_VALUE, read).stream())

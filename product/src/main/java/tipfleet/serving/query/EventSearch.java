@@ -46,11 +46,16 @@ public final class EventSearch {
     private final ChainView chain;
     private final Set<Bytes> keys;
     private final ScanRange range;
-    private final List<KeyScan> scans;
+    private final ObjLongConsumer<BitSet> narrowing;
+private final List<KeyScan> scans;
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** The range's limit says about how many transactions will be wanted. */
-    public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) {
+    public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) { this(chain, keys, range, (_, _) -> {}); }
+
+/** @param narrowing clears, among the indexes of the transactions at a height, those that need not be read */
+EventSearch(ChainView chain, List<Bytes> keys, ScanRange range, ObjLongConsumer<BitSet> narrowing) {
+this.narrowing = narrowing;
         this.chain = chain;
         this.keys = Set.copyOf(keys);
         this.range = range;
@@ -130,7 +135,8 @@ public final class EventSearch {
                 .toList();
         BitSet union = new BitSet();
         ofKeys.forEach(postings -> union.or(postings.transactions()));
-        queueSpans(height, new Postings(union, ofKeys.getFirst().hasMembers()));
+        narrowing.accept(union, height);
+queueSpans(height, new Postings(union, ofKeys.getFirst().hasMembers()));
         return true;
     }
 

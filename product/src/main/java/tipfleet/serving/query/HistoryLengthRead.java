@@ -10,7 +10,7 @@ public record HistoryLengthRead(Address address) implements Read<HistoryLengthRe
 
     @Override
     public Lookup<Length> run(ChainView chain) {
-        return Lookup.of(new Length(chain.snapshot().historyLength(address), chain.historyFrom()));
+        return Lookup.of(new Length(chain.historyLength(address), chain.historyFrom()));
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class Backfill {
                 .orElse(null);
         if (gap == null
                 || !duties.isActive()
-                || gap.first() < adopted.firstHeight()
+                || gap.first() < adopted.lowestHeight()
                 || gap.last() > adopted.topHeight()) {
             pieces.clear();
             uploaded.clear();

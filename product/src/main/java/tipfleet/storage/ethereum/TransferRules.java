@@ -1,5 +1,6 @@
 package tipfleet.storage.ethereum;
 
+import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigInteger;
@@ -57,7 +58,16 @@ public final class TransferRules {
         return rules.found;
     }
 
-    /** The contract that a transaction created, if its receipt names one. */
+    /** The accounts that those transfers of the transaction name, beside its {@linkplain Transaction#parties published parties}. */
+public static Set<Address> derivedParties(Transaction transaction, List<AssetTransfer> transfers) {
+if (transfers.size() == transaction.transfers().size()) { return Set.of(); }
+Set<Address> parties = new LinkedHashSet<>();
+for (AssetTransfer transfer : transfers) { parties.add(transfer.from()); parties.add(transfer.to()); }
+transaction.parties().forEach(parties::remove);
+return parties;
+}
+
+/** The contract that a transaction created, if its receipt names one. */
     public static @Nullable Address created(Transaction transaction) {
         return transaction.to() != null || !transaction.succeeded()
                 ? null

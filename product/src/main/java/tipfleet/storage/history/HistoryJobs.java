@@ -187,7 +187,7 @@ public final class HistoryJobs {
     /** Deletes what a new catalog has made needless. */
     public void dropReplaced() throws IOException {
         if (duties().areKnown()) {
-            for (Index kind : indexes.all()) {
+            for (Index kind : indexes.known()) {
                 retention.dropReplaced(kind);
             }
         }

@@ -1,5 +1,6 @@
 package tipfleet.storage.index;
 
+import tipfleet.protocol.ledger.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import tipfleet.protocol.ledger.Address;
@@ -10,9 +11,13 @@ import tipfleet.storage.blockfile.Fields;
  * count and the distance to the highest such height, as varints, or empty for one transaction.
  */
 public final class CountIndex extends Index {
-    CountIndex() {
-        super("COUNTS", 22, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
-    }
+    private final boolean allTransfers;
+
+/** Without {@code allTransfers}, only published transfers name an account. */
+CountIndex(String name, int id, boolean allTransfers) {
+super(name, id, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
+this.allTransfers = allTransfers;
+}
 
     /** What one entry says: so many transactions from the one height to the other. */
     public record Subtotal(long lowest, long highest, long count) {
@@ -28,6 +33,7 @@ public final class CountIndex extends Index {
     @Override
     public void extract(IndexPass block, EntrySink sink) {
         block.onParty((bytes, keyAt, transaction, _) -> sink.add(bytes, keyAt, transaction.index(), bytes, 0, 0));
+if (allTransfers) { block.onDerivedParty((party, index) -> sink.add(party.toBytes(), 0, index, Bytes.EMPTY.array(), 0, 0)); }
     }
 
     @Override

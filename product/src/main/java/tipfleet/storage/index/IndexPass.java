@@ -1,5 +1,6 @@
 package tipfleet.storage.index;
 
+import tipfleet.protocol.ledger.Address;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,8 @@ public final class IndexPass {
     private final List<KeyScanner.States> states = new ArrayList<>();
     private final List<ObjIntConsumer<Bytes>> eventKeys = new ArrayList<>();
     private final List<Consumer<List<AssetTransfer>>> transfers = new ArrayList<>();
-    private final List<Runnable> ends = new ArrayList<>();
+    private final List<ObjIntConsumer<Address>> derivedParties = new ArrayList<>();
+private final List<Runnable> ends = new ArrayList<>();
     private final Pace pace;
     private boolean hasMembers;
 
@@ -56,7 +58,10 @@ public final class IndexPass {
         parties.add(visitor);
     }
 
-    /** Asks for each account that the block changes. */
+    /** Asks for each transaction's {@linkplain TransferRules#derivedParties derived parties}, with its index. */
+public void onDerivedParty(ObjIntConsumer<Address> visitor) { derivedParties.add(visitor); }
+
+/** Asks for each account that the block changes. */
     public void onState(KeyScanner.States visitor) {
         states.add(visitor);
     }
@@ -84,8 +89,8 @@ public final class IndexPass {
     /** Shows the file to those who have asked since the last pass. */
     public void run(BlockFile file) throws IOException {
         try {
-            if (!hashes.isEmpty() || !parties.isEmpty() || wantsEvents()) {
-                hasMembers = wantsEvents() && !new BlockMember(file.ethereum()).isAbsent();
+            boolean wantsMembers = wantsEvents() || !derivedParties.isEmpty();
+if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) { hasMembers = wantsMembers && !new BlockMember(file.ethereum()).isAbsent();
                 scanner.scanTransactions(file, new Transactions());
             }
             for (KeyScanner.States visitor : states) {
@@ -98,7 +103,7 @@ public final class IndexPass {
         } finally {
             eventKeys.clear();
             transfers.clear();
-            ends.clear();
+            derivedParties.clear(); ends.clear();
             hashes.clear();
             parties.clear();
             states.clear();
@@ -115,6 +120,7 @@ public final class IndexPass {
                 ? TransferRules.of(transaction)
                 : EventKeys.forEach(transaction, key -> eventKeys.forEach(visitor -> visitor.accept(key, index)));
         transfers.forEach(visitor -> visitor.accept(all));
+for (ObjIntConsumer<Address> visitor : derivedParties) { TransferRules.derivedParties(transaction, all).forEach(party -> visitor.accept(party, index)); }
     }
 
     private final class Transactions implements KeyScanner.Transactions {

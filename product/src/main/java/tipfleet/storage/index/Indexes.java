@@ -15,13 +15,16 @@ public record Indexes(List<Index> all) {
 
     public static final Index EVENTS = new EventIndex();
     public static final Index ASSETS = new AssetIndex();
-    public static final Index COUNTS = new CountIndex();
+    public static final Index TOTALS = new CountIndex("TOTALS", 23, true);
+
+/** What {@link FeatureLevel#ONE} cuts in the place of {@link #TOTALS}. Release 0.7.0's runs of it are wrong for keys that share a point. */
+public static final Index COUNTS = new CountIndex("COUNTS", 22, false);
 
     /** All that release 0.6.0 can read in a catalog. */
     private static final Indexes BASE = new Indexes(List.of(BLOCKS, BALANCES, TRANSACTIONS, HISTORY, STATES));
 
     /** Those of this release. Add a new one here, by {@link #with}. */
-    public static final Indexes STANDARD = BASE.with(EVENTS).with(ASSETS).with(COUNTS);
+    public static final Indexes STANDARD = BASE.with(EVENTS).with(ASSETS).with(TOTALS);
 
     public Indexes {
         all = List.copyOf(all);
@@ -37,8 +40,13 @@ public record Indexes(List<Index> all) {
 
     /** Those that a fleet cuts at that {@link FeatureLevel}. */
     public Indexes at(int level) {
-        return level == FeatureLevel.BASE ? BASE : this;
-    }
+        return level == FeatureLevel.BASE ? BASE : new Indexes(all.stream().map(index -> index.equals(TOTALS) ? countsAt(level) : index).toList()); }
+
+/** The index that has the lengths of histories at that level. */
+public static Index countsAt(int level) { return level >= FeatureLevel.TWO ? TOTALS : COUNTS; }
+
+/** These, and the one that only a lower level cuts. Its runs are still merged and kept. */
+public List<Index> known() { return all.contains(TOTALS) ? Stream.concat(all.stream(), Stream.of(COUNTS)).toList() : all; }
 
     /** Those that history may have been sealed without. */
     public List<Index> added() {
@@ -47,7 +55,7 @@ public record Indexes(List<Index> all) {
 
     /** These and their {@linkplain Index#base bases}. */
     public Stream<Index> kinds() {
-        return Stream.concat(all.stream(), all.stream().flatMap(index -> Stream.ofNullable(index.base())));
+        return Stream.concat(known().stream(), all.stream().flatMap(index -> Stream.ofNullable(index.base())));
     }
 
     /** The index with that name, which may be one that is not {@linkplain Index#isKnown known}. */
@@ -58,9 +66,6 @@ public record Indexes(List<Index> all) {
     public @Nullable Index withId(int id) {
         for (Index index : all) {
             if (index.id() == id) {
-                return index;
-            }
-        }
-        return null;
+                return index; } } return id == COUNTS.id() ? COUNTS : null;
     }
 }

@@ -1,5 +1,8 @@
 package tipfleet.storage.run;
 
+import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,7 +104,17 @@ public record Catalog(
         return records.isEmpty() ? Long.MAX_VALUE : records.getFirst().run().first();
     }
 
-    /** The highest sealed height; -1 while there is none. */
+    /**
+ * Heights among which are all where some tip's history may begin: the fleet's first, and that of each import. The imported runs of {@link
+ * Indexes#ASSETS} show the latter, since they are never merged.
+ */
+public NavigableSet<Long> seams() {
+NavigableSet<Long> seams = new TreeSet<>(Set.of(firstHeight()));
+runs(Indexes.ASSETS).stream().map(each -> each.run().first()).filter(height -> height < firstHeight()).forEach(seams::add);
+return seams;
+}
+
+/** The highest sealed height; -1 while there is none. */
     public long topHeight() {
         return top == null ? -1 : top.block().height();
     }
@@ -182,7 +195,9 @@ public record Catalog(
         long height = rewind.base().block().height();
         long from = Math.min(height + 1, dropped == null ? Long.MAX_VALUE : dropped.fromHeight());
         long covered = -1;
-        for (SizedRun each : allRuns) {
+boolean recounted = !runs(Indexes.TOTALS).isEmpty();
+for (SizedRun each : allRuns) {
+if (recounted && each.run().kind().equals(Indexes.COUNTS)) { continue; }
             if (each.run().upTo(rewind.base()) == null) {
                 from = Math.min(from, each.run().first());
             } else if (!each.run().kind().canTruncate()) {

@@ -46,7 +46,7 @@ public final class CompactionFilter {
         switch (kind.mergeRule()) {
             case THINNED -> writeHistories(entry, out);
             case NEWEST -> writeNewest(entry, out);
-            case REDUCED -> writeReduced(kind, entry, out);
+            case REDUCED -> new Reduction(kind, out).write(entry);
             case ALL -> {
                 while (entry.next()) {
                     out.add(entry, entry.valueLength, body(entry));
@@ -60,29 +60,6 @@ public final class CompactionFilter {
         while (entry.next()) {
             if (!out.endsWithKeyOf(entry)) {
                 out.add(entry, entry.valueLength, null);
-            }
-        }
-    }
-
-    private static void writeReduced(Index kind, RunCursor entry, ListPartWriter out) throws IOException {
-        Reducer reducer = kind.newReducer();
-        RunCursor key = new RunCursor() {
-            @Override
-            boolean next() {
-                return false;
-            }
-        };
-        key.bytes = new byte[kind.keyBytes()];
-        Reducer.Output reduced = (height, index, value) -> {
-            key.height = height;
-            key.index = index;
-            out.add(key, 0, value);
-        };
-        for (boolean more = entry.next(); more; reducer.finish(reduced)) {
-            key.point = entry.point;
-            System.arraycopy(entry.bytes, entry.keyAt, key.bytes, 0, key.bytes.length);
-            for (; more && entry.hasKey(key.point, key.bytes) && !reducer.isFull(); more = entry.next()) {
-                reducer.add(entry.height, entry.index, ByteBuffer.wrap(entry.bytes, entry.valueAt, entry.valueLength));
             }
         }
     }

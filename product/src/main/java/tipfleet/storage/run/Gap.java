@@ -6,23 +6,29 @@ import tipfleet.storage.index.Index;
 
 /** Sealed heights that no run of some index covers. Both ends are included. */
 public record Gap(long first, long last) {
-    /** Lowest first. */
+    /** Lowest first, in an imported past too. None crosses a {@linkplain Catalog#seams seam}. */
     public static List<Gap> of(Index kind, Catalog catalog) {
         List<Gap> gaps = new ArrayList<>();
-        long covered = catalog.firstHeight() - 1;
+        long covered = Math.min(catalog.firstHeight(), catalog.lowestHeight()) - 1;
         for (SizedRun each : catalog.runs(kind)) {
             if (each.run().first() - 1 > covered) {
-                gaps.add(new Gap(covered + 1, each.run().first() - 1));
+                split(covered + 1, each.run().first() - 1, catalog, gaps);
             }
             covered = Math.max(covered, each.run().last());
         }
         if (covered < catalog.topHeight()) {
-            gaps.add(new Gap(covered + 1, catalog.topHeight()));
+            split(covered + 1, catalog.topHeight(), catalog, gaps);
         }
         return gaps;
     }
 
-    public static long heights(Index kind, Catalog catalog) {
+    private static void split(long first, long last, Catalog catalog, List<Gap> gaps) {
+long from = first;
+for (long seam : catalog.seams().subSet(first, false, last, true)) { gaps.add(new Gap(from, seam - 1)); from = seam; }
+gaps.add(new Gap(from, last));
+}
+
+public static long heights(Index kind, Catalog catalog) {
         return of(kind, catalog).stream()
                 .mapToLong(gap -> gap.last - gap.first + 1)
                 .sum();

@@ -1,5 +1,6 @@
 package tipfleet.storage.run;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,13 +44,13 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     public List<SizedRun> merges(Catalog catalog) {
         List<SizedRun> merges = new ArrayList<>();
         for (int level = 0; level < PERIOD_LEVEL; level++) {
-            for (Index kind : policy.indexes().all()) {
-                plan(kind, inputs(mergeable(catalog, kind, level), kind, level), level + 1)
+            for (Index kind : policy.indexes().known()) {
+                plan(kind, inputs(mergeable(catalog, kind, level), kind, level, catalog), level + 1)
                         .ifPresent(merges::add);
             }
         }
         // A fold of hashes takes hours, and frees next to no room.
-        for (Index kind : policy.indexes().all().stream()
+        for (Index kind : policy.indexes().known().stream()
                 .sorted(Comparator.comparing(Index::isHashed))
                 .toList()) {
             Index base = kind.base();
@@ -57,11 +58,11 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
                 plan(base, foldInputs(catalog, kind, base), BASE_LEVEL).ifPresent(merges::add);
             }
         }
-        for (Index kind : policy.indexes().all()) {
+        for (Index kind : policy.indexes().known()) {
             List<SizedRun> ready = mergeable(catalog, kind, PERIOD_LEVEL).stream()
                     .filter(each -> !folding || catalog.isFolded(each.run()))
                     .toList();
-            plan(kind, inputs(ready, kind, PERIOD_LEVEL), RunPolicy.HIGHEST_LEVEL)
+            plan(kind, inputs(ready, kind, PERIOD_LEVEL, catalog), RunPolicy.HIGHEST_LEVEL)
                     .ifPresent(merges::add);
             plan(kind, ready.stream().filter(this::isOutdated).limit(1).toList(), RunPolicy.HIGHEST_LEVEL)
                     .ifPresent(merges::add);
@@ -70,14 +71,14 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     }
 
     /**
-     * A reduced entry cannot be split again. A tip from before an import must not see it, so no merge crosses the fleet's first block. And
+     * A reduced entry cannot be split again. A tip from before an import must not see it, so no merge crosses a {@linkplain Catalog#seams seam}. And
      * a run that a rewind cannot truncate must be cut again from its blocks, so it stays short until no ordinary fork can reach it.
      */
     private List<SizedRun> mergeable(Catalog catalog, Index kind, int level) {
         long highest = catalog.topHeight() - (level == 0 || kind.canTruncate() ? 0 : policy.forkHeights());
         return kind.mergeRule() == MergeRule.REDUCED
                 ? catalog.runs(kind).stream()
-                        .filter(each -> each.run().first() >= catalog.firstHeight()
+                        .filter(each -> (kind.equals(Indexes.TOTALS) || each.run().first() >= catalog.firstHeight())
                                 && each.run().last() <= highest)
                         .toList()
                 : catalog.runs(kind);
@@ -148,13 +149,14 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     }
 
     /** The oldest runs of that level that follow each other. A merge across a gap would claim heights that it has nothing of. */
-    private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level) {
+    private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level, Catalog catalog) {
+Set<Long> seams = kind.mergeRule() == MergeRule.REDUCED ? catalog.seams() : Set.of();
         int gapless = 0;
         int alike = 0;
         for (int end = 1; end <= runs.size(); end++) {
             SizedRun last = runs.get(end - 1);
             boolean follows =
-                    end > 1 && runs.get(end - 2).run().last() + 1 == last.run().first();
+                    end > 1 && runs.get(end - 2).run().last() + 1 == last.run().first() && !seams.contains(last.run().first());
             gapless = follows ? gapless + 1 : 1;
             alike = last.level() == level ? Math.min(alike + 1, gapless) : 0;
             if (alike == inputCount(kind)) {

@@ -14,7 +14,7 @@ import tipfleet.storage.index.Index;
  * A place in a sorted row of entries: by point, and then newest first. Its fields describe the present entry after a move
  * that returned true, and change with the next. Cuts and merges pass millions of entries, so none is an object.
  *
- * <p>Two keys may share a point, once in 2^64. Their entries are then mixed, and readers compare whole keys.
+ * <p>Anyone can make keys share a point. Their entries are then mixed, and readers compare whole keys.
  */
 public abstract class RunCursor {
 

@@ -29,14 +29,14 @@ final class IndexArenas implements AutoCloseable {
     /** The caller has its one reference. */
     @SuppressWarnings("MustBeClosedChecker") // The arena outlives the call, until its block is retired.
     IndexedBlock load(BlockFile file) throws IOException {
-        if (!offHeap) {
-            return new IndexedBlock(file, file.loadIndex(), new ReferenceCount(), () -> {});
+        boolean hasMember = !file.ethereum().isEmpty();
+if (!offHeap) { return new IndexedBlock(file, file.loadIndex(), hasMember, new ReferenceCount(), () -> {});
         }
         freeUnused();
         Arena arena = Arena.ofShared();
         try {
             BlockIndex index = file.loadIndex(bytes -> arena.allocate(bytes).asByteBuffer());
-            return new IndexedBlock(file, index, new ReferenceCount(), () -> retire(arena));
+            return new IndexedBlock(file, index, hasMember, new ReferenceCount(), () -> retire(arena));
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;

@@ -62,10 +62,10 @@ final class IndexScans {
      * How many sealed transactions name the account. An owner may have merged runs that this replica has not heard of, so the result may
      * reach above the top. For the same reason a search may find a run's subtotal, and then that of a wider run which includes it.
      */
-    CountIndex.Subtotal count(Address account, ScanRange down) {
+    CountIndex.Subtotal count(Index counts, Address account, ScanRange down) {
         Deque<CountIndex.Subtotal> apart = new ArrayDeque<>();
         List<RunEntry> entries = new ArrayList<>();
-        scan(Indexes.COUNTS, Bytes.wrap(account.toBytes()), down, down.top(), sealed::block, entries::add);
+        scan(counts, Bytes.wrap(account.toBytes()), down, down.top(), sealed::block, entries::add);
         for (RunEntry entry : entries) {
             var some = CountIndex.Subtotal.read(
                     entry.height(), ByteBuffer.wrap(entry.value().array()));

@@ -8,8 +8,10 @@ import tipfleet.storage.run.ReferenceCount;
 /**
  * A block of the window, which is searched through its own index. Only the holder of a reference may read
  * that: see {@link IndexArenas}.
+ *
+ * @param hasMember whether it has an {@code ethereum} member, without which it has only published transfers
  */
-record IndexedBlock(BlockFile file, BlockIndex index, ReferenceCount references, Runnable onUnused)
+record IndexedBlock(BlockFile file, BlockIndex index, boolean hasMember, ReferenceCount references, Runnable onUnused)
         implements AutoCloseable {
     BlockInfo info() {
         return file.info();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -116,10 +117,11 @@ public interface Snapshot extends AutoCloseable {
         return true;
     }
 
-    /** How many transactions the account's history has. It throws as {@link #scan} does. */
-    default long historyLength(Address address) {
-        return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size();
-    }
+    /** No block of this chain above that height has an {@code ethereum} member. It reads nothing. */
+default long highestWithMember() { return header().height(); }
+
+/** How many transactions the account's history has at that {@link FeatureLevel}. It throws as {@link #scan} does. */
+long historyLength(Address address, int level);
 
     /** The transaction that an index has filed as that entry. The entry's own value may differ between replicas. */
     default StoredTransaction transactionOf(RunEntry entry) {

@@ -168,4 +168,7 @@ public final class ListSnapshot implements Snapshot {
     public List<RunEntry> scan(Index index, Bytes key, ScanRange range) {
         return PlainScans.scan(newestFirst().toList().reversed(), index, key, range);
     }
+
+@Override
+public long historyLength(Address address, int level) { return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size(); }
 }

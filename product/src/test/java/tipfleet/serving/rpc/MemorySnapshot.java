@@ -105,4 +105,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRea
     public List<RunEntry> scan(Index index, Bytes key, ScanRange range) {
         return PlainScans.scan(chain, index, key, range);
     }
+
+@Override
+public long historyLength(Address address, int level) { return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size(); }
 }

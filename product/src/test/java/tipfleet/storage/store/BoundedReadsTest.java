@@ -114,31 +114,7 @@ class BoundedReadsTest {
         }
         for (int i = 0; i < blocks; i++) {
             long height = fleet.chain.size();
-            List<Transaction> all = IntStream.range(0, payments)
-                    .mapToObj(index -> new Transaction(
-                            new Hash(height, index, 1, 0),
-                            BUSY,
-                            BUSY,
-                            Amount.ZERO,
-                            Amount.ZERO,
-                            0,
-                            true,
-                            Bytes.EMPTY,
-                            Bytes.EMPTY,
-                            IntStream.range(0, tokensEach)
-                                    .mapToObj(token ->
-                                            new Transfer(new Address(height, index, token), BUSY, BUSY, Amount.ZERO))
-                                    .toList()))
-                    .toList();
-            fleet.repost(new Block(
-                    height,
-                    new Hash(height, 0, 2, 0),
-                    height == 0 ? Stores.ORIGIN : fleet.chain.getLast().hash(),
-                    height,
-                    all,
-                    List.of(),
-                    Bytes.EMPTY));
-            fleet.grow(1);
+            StoreQueries.publish(fleet, BUSY, IntStream.range(0, payments).mapToObj(index -> IntStream.range(0, tokensEach).mapToObj(token -> new Transfer(new Address(height, index, token), BUSY, BUSY, Amount.ZERO)).toList()).toList());
         }
     }
 

@@ -1,5 +1,8 @@
 package tipfleet.storage.store;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.store.TokenLedger.ACCOUNTS;
@@ -52,7 +55,7 @@ class ExplorerListsTest {
         grow(2);
         assertAllLists();
         grow(80);
-        for (Index kind : List.of(Indexes.EVENTS, Indexes.ASSETS, Indexes.COUNTS)) {
+        for (Index kind : List.of(Indexes.EVENTS, Indexes.ASSETS, Indexes.TOTALS)) {
             assertThat(catalog().runs(kind).getFirst().run().last())
                     .as(kind + " is merged")
                     .isGreaterThan(50);
@@ -130,7 +133,24 @@ class ExplorerListsTest {
         }
     }
 
-    private StoreFleet start(int replicas) throws IOException {
+    @Test
+void countsOfTheLevelBeforeAreRefusedUntilTheyAreMadeAgainAndHistoriesAreNot() throws IOException {
+start(1).raiseLevel(FeatureLevel.ONE);
+grow(20);
+assertThat(catalog().runs(Indexes.COUNTS)).isNotEmpty();
+fleet.skippedTasks.add("backfill");
+fleet.raiseLevel();
+grow(7);
+
+assertThatThrownBy(() -> get(COUNT)).isInstanceOf(NotIndexedException.class);
+ACCOUNTS.forEach(this::assertHistory);
+
+fleet.skippedTasks.clear();
+fleet.rest();
+ACCOUNTS.forEach(this::assertCount);
+}
+
+private StoreFleet start(int replicas) throws IOException {
         fleet = new StoreFleet(folder, 3, replicas, 1L << 32, new RunPolicy(3, 0, 2, 48 << 10, 2, 1));
         fleet.found(1);
         return fleet;
@@ -150,7 +170,7 @@ class ExplorerListsTest {
         for (Address account : ACCOUNTS) {
             assertTransfers(account, null);
             assertTransfers(account, TOKENS.getFirst());
-            assertCount(account);
+            assertCount(account); assertHistory(account);
             assertList(
                     "/v1/accounts/" + account + "/assets?",
                     transfers(account, null)
@@ -179,11 +199,20 @@ class ExplorerListsTest {
         assertThat(get("/v1/accounts/" + account + "/transactions/count")
                         .get("count")
                         .longValue())
-                .isEqualTo(ledger.blocks.stream()
-                        .flatMap(block -> block.transactions().stream())
-                        .filter(each -> each.parties().contains(account))
-                        .count());
-    }
+                .isEqualTo(history(account).size()); }
+
+private List<String> history(Address account) {
+Set<String> moved = transfers(account, null).map(each -> each.get("transactionHash").asString()).collect(Collectors.toSet());
+return ledger.blocks.stream().flatMap(block -> block.transactions().stream())
+.filter(each -> account.equals(each.from()) || account.equals(each.to()) || moved.contains(each.hash().toString()))
+.map(each -> each.hash().toString()).toList();
+}
+
+private void assertHistory(Address account) {
+String target = "/v1/accounts/" + account + "/transactions?";
+assertThat(pages(target + "order=asc")).map(each -> each.get("hash").asString()).isEqualTo(history(account));
+assertThat(pages(target)).map(each -> each.get("hash").asString()).isEqualTo(history(account).reversed());
+}
 
     private void assertRpcLogs() {
         List<Address> two = List.of(TOKENS.get(1), TOKENS.get(2));

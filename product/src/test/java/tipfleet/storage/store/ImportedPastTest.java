@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.index.Indexes;
+import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,7 @@ class ImportedPastTest {
     private Path folder;
 
     private StoreFleet fleet;
+private int level = FeatureLevel.SUPPORTED;
 
     @AfterEach
     void close() {
@@ -162,10 +165,27 @@ class ImportedPastTest {
                 .hasSameElementsAs(unexplained.keySet());
     }
 
-    private void start(int seed, int replicas, int blocks) throws IOException {
+    @Test
+void pastsThatRelease070ImportedAreCountedAgainAndMergedApart() throws IOException {
+level = FeatureLevel.ONE;
+start(7, 1, 5);
+ImportedPast upper = importBlocks(past.subList(45, past.size()));
+fleet.past = upper;
+fleet.round();
+fleet.past = importBlocks(past.subList(0, 45));
+fleet.grow(3);
+assertThat(fleet.catalog().runs(Indexes.TOTALS)).isEmpty();
+
+fleet.raiseLevel();
+fleet.rest();
+
+assertThat(refusals(null) + refusals(upper) + refusals(fleet.past)).isZero();
+assertThat(fleet.catalog().runs(Indexes.TOTALS)).hasSizeLessThan(past.size() / 2);
+}
+
+private void start(int seed, int replicas, int blocks) throws IOException {
         fleet = new StoreFleet(folder, seed, replicas, 1 << 30, Stores.FOLDING);
-        fleet.found(1);
-        fleet.raiseLevel();
+        fleet.found(1); fleet.raiseLevel(level);
         Stream.iterate(fleet.names.block(10, Sample.hash(3), 5), parent -> fleet.names.child(parent, 5))
                 .limit(OWN_FIRST - 10)
                 .forEach(past::add);
@@ -185,7 +205,7 @@ class ImportedPastTest {
         try (OutputStream out = Files.newOutputStream(scratch.resolve("blocks"))) {
             Parallel.forEach(blocks, 1, block -> out.write(BranchBody.frame(block)));
         }
-        try (BulkImport bulk = new BulkImport(fleet.bucket, fleet.fleet, fleet.policy, share, 2, scratch)) {
+        try (BulkImport bulk = new BulkImport(fleet.bucket, fleet.fleet, fleet.policy.with(Indexes.STANDARD.at(level)), share, 2, scratch)) {
             return new PastImport(bulk).run(List.of(new InputFile(scratch.resolve("blocks"))), differences::add);
         }
     }
@@ -233,7 +253,7 @@ class ImportedPastTest {
     }
 
     private static void assertCount(Snapshot snapshot, List<Block> seen, Address account) {
-        assertThat(snapshot.historyLength(account))
+        assertThat(snapshot.historyLength(account, FeatureLevel.SUPPORTED))
                 .isEqualTo(seen.stream()
                         .flatMap(block -> block.transactions().stream())
                         .filter(payment -> payment.parties().contains(account))

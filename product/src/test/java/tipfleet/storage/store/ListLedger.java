@@ -1,5 +1,6 @@
 package tipfleet.storage.store;
 
+import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -93,7 +94,7 @@ record ListLedger(List<Block> chain) {
         all.forEach(each -> AssetIndex.forEach(TransferRules.of(each.withoutEthereum()), holdings::add));
         List<Runnable> checks = new ArrayList<>();
         for (Address address : addresses) {
-            checks.add(() -> assertThat(snapshot.historyLength(address))
+            checks.add(() -> assertThat(snapshot.historyLength(address, FeatureLevel.SUPPORTED))
                     .isEqualTo(all.stream()
                             .filter(each -> each.parties().contains(address))
                             .count()));

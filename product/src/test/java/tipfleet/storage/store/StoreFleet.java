@@ -234,8 +234,9 @@ final class StoreFleet implements AutoCloseable {
     }
 
     /** A chain that has entries gets its log hash only when a store has worked it out. */
-    void raiseLevel() {
-        level = FeatureLevel.ONE;
+    void raiseLevel() { raiseLevel(FeatureLevel.SUPPORTED); }
+
+void raiseLevel(int to) { level = to;
         isHashed |= log.isEmpty();
     }
 
@@ -447,7 +448,7 @@ final class StoreFleet implements AutoCloseable {
         if (!stuck.contains(id)) {
             Stores.work(store, skippedTasks);
         }
-        if (level == FeatureLevel.ONE && store.logHash() != null && rewinds.size() == heardOf) {
+        if (level >= FeatureLevel.ONE && store.logHash() != null && rewinds.size() == heardOf) {
             assertThat(store.logHash()).as("the log hash of " + id).isEqualTo(LogHash.EMPTY.plus(log.subList(0, (int)
                     store.settledCount())));
             isHashed |= store.settledCount() == log.size();

@@ -1,0 +1,24 @@
+# Whole histories, and counts that are made again
+
+Release 0.7.0's histories [lacked the parties that only logs name](bugs/serving/history-lacks-nft-transfers.md), and its sealed counts could also be [spoiled by a twin](bugs/history/twin-address-spoils-count.md).
+
+## Histories
+
+| Option | Verdict |
+| --- | --- |
+| Cut `HISTORY` again with all parties | It is the largest index, and every history would be refused until all blocks had been read. Busy accounts' runs also lean on block files, which cannot change |
+| A new index of just the missing parties | It would have the same owner as the history. But histories would again be refused while it was filled in |
+| Merge each page with `EVENTS` | Chosen. That index has every transfer's parties already, so an upgrade from 0.7.0 refuses no history |
+
+The merge searches only the heights that the page spans, and reads no transaction that the page has. It skips the newest blocks while they have no `ethereum` member.
+
+**Cost.** A page that reaches sealed history makes one more search. In a large fleet another replica owns that key, so it is a hop. A fleet from before 0.7.0 refuses such pages with `indexing` until `EVENTS` is filled in.
+
+## Counts
+
+A subtotal cannot be corrected, so `TOTALS` replaces `COUNTS` from feature level 2, and the usual backfill cuts it from the archived blocks. Counts are refused with `indexing` meanwhile.
+
+The backfill used to begin at the fleet's first block, since an import brought every index. It now covers imported pasts. Their pieces must be merged, or a year would leave half a million runs,
+but never across the start of an import, where some tip's history begins. The imported runs of `ASSETS` are never merged, so their starts are taken as those seams.
+
+**Cost.** The upgrade reads every block once. The runs of `COUNTS` stay, at the size that they had: catalogs only grow, and a run that went missing would look like an archive that was put back.
