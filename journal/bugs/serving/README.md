@@ -29,6 +29,7 @@
 - [Histories and counts lacked NFTs, wrapping and creations](history-lacks-nft-transfers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
 - [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
+- [A search that was too long for its time was called retryable](long-search-times-out-at-every-try.md)
 - [In an overload, a call that changed queues was refused late](moved-call-is-refused-late.md)
 - [A hung disk could stop a whole replica, which then refused nothing](hung-disk-stops-replica.md)
 - [A silent upstream node stopped a WebSocket's subscriptions and other calls](hung-upstream-stops-websocket.md)
@@ -38,8 +39,11 @@
 - [`eth_getLogs` said "pruned history" at the last 128 legal heights](logs-fail-at-top-heights.md)
 - [With a silent upstream node, look-ups of transactions held up a WebSocket](lookups-stall-websocket.md)
 - [Two responses that named one block differed: an error for `eth_call`, and its result](missing-method-names-block.md)
+- [The range that `eth_getLogs` told a client to try failed too](named-log-range-fails.md)
 - [A replica that had missed a fork told a resumed stream `tooOld`](new-replica-says-too-old.md)
+- [Etherscan's newest logs timed out if they had no `logIndex`](newest-logs-never-come.md)
 - [The first lane for a WebSocket's upstream calls refused calls, closed sockets and cut sends](node-lane.md)
+- [One odd token made all of an account's token balances unanswerable](odd-token-refuses-all-balances.md)
 - [Old pages that needed many blocks were refused at every try](old-blocks-read-in-turn.md)
 - [While the archive hung, two clients that paged one old history stopped a replica's other queries](old-page-blocks-event-loop.md)
 - [A block's receipts could not be had though no transaction of it was too large](one-block-result-too-large.md)
@@ -49,8 +53,11 @@
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)
 - [On anvil, a pinned call sometimes answered from the next block, and named the tip](pinned-call-sees-next-block.md)
 - [A pinned call with a malformed blockHash was answered from another block](pinned-call-takes-any-block-hash.md)
+- [A poll for logs up to `finalized` was an error while the mark stood](poll-to-a-mark-is-an-error.md)
+- [Etherscan's proxy could not give a block of over 16 MiB](proxy-refuses-large-block.md)
 - [A replica that refused every query was ready](ready-while-refusing.md)
 - [A large JSON-RPC result ended short, and cleanly, when a fork took its block](result-stops-short.md)
+- [A rising cursor could get 409 while its last item was on the chain](rising-cursor-dies-early.md)
 - [With no room for large answers, a batch was told to retry after its transaction had been sent](sent-transaction-refused.md)
 - [A stop cut a WebSocket in mid-call](sigterm-cuts-websocket-call.md)
 - [A reader well within its time was dropped just before the end of a large answer](slow-reader-cut-at-end.md)

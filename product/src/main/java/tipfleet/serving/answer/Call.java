@@ -30,7 +30,11 @@ public record Call(
 
     /** One whose time begins now. */
     public static Call rpc(byte[] body, InetAddress client) {
-        return new Call(SmallCall.route(body), "/rpc", "", Bytes.wrap(body), client, CallDeadline.fromNow());
+        return rpc(body, "", client);
+    }
+
+    static Call rpc(byte[] body, String position, InetAddress client) {
+        return new Call(SmallCall.route(body), "/rpc", position, Bytes.wrap(body), client, CallDeadline.fromNow());
     }
 
     /** What a whole request asks for. A gateway and its replica each find it in this way. */

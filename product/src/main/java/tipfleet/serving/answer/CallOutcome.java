@@ -14,6 +14,7 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.storage.store.NotIndexedException;
 
 /**
@@ -28,6 +29,12 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
             return CurrentClient.callAs(call.client(), () -> run(call, at, source, bodies));
         } catch (NotIndexedException _) {
             throw new RefusalException(Refusals.INDEXING);
+        } catch (OutOfTimeException _) {
+            Answer error = call.route() instanceof Route.Query<?> query ? query.askForLess(bodies) : null;
+            if (error == null) {
+                throw new RefusalException(Refusals.TOO_SLOW);
+            }
+            return new CallOutcome(null, error);
         }
     }
 

@@ -17,9 +17,16 @@ final class HistoryWait {
 
     private long allowedNanos = PATIENCE_NANOS;
     private long endNanos = Timing.NEVER;
+    private int count;
+
+    /** How many waits have begun. */
+    synchronized int count() {
+        return count;
+    }
 
     /** When the wait that begins now must end. Waits with no read between them share their time. */
     synchronized long deadlineNanos(long nowNanos) {
+        count++;
         endNanos = Math.min(endNanos, nowNanos + allowedNanos);
         return endNanos;
     }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.query.ChainView;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.SlowReads;
 
@@ -26,6 +29,12 @@ final class OffloadedCall extends ReadMeter {
     private static final long MAX_QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long LONGEST_COSTLY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A call that is still reading then is told to ask for less, with time left for its reads to end. */
+    private static final long LONGEST_READING_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+    /** A call that has read and waited less is late because its replica is busy, and a retry may work. */
+    private static final int MANY_WAITS = 500;
 
     /** A cheap call that runs so far past its deadline is not waiting for the processor or the network. */
     private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -58,6 +67,10 @@ final class OffloadedCall extends ReadMeter {
     private volatile boolean decided;
     private final AtomicLong readBytes = new AtomicLong();
     private final HistoryWait historyWait = new HistoryWait();
+
+    /** It is thrown once, since writing the error is charged too. */
+    private final AtomicBoolean outOfTime = new AtomicBoolean();
+
     private boolean hung;
 
     OffloadedCall(
@@ -120,8 +133,13 @@ final class OffloadedCall extends ReadMeter {
         if (decided || !recipient.isWaiting()) {
             throw new CancellationException();
         }
-        if (isCostly(Objects.requireNonNull(turn).workers())) {
+        Turn now = Objects.requireNonNull(turn);
+        if (isCostly(now.workers())) {
             historyWait.requireInTime(System.nanoTime());
+            boolean isLong = readBytes.addAndGet(bytes) > ChainView.MAX_BYTES_READ || historyWait.count() > MANY_WAITS;
+            if (isLong && System.nanoTime() - now.queuedNanos() > LONGEST_READING_NANOS && !outOfTime.getAndSet(true)) {
+                throw new OutOfTimeException(null);
+            }
             long delayNanos = source.costlyPace.delayNanos(bytes, System.nanoTime());
             // A shorter debt is left for a later read, which saves thousands of sleeps.
             if (delayNanos > LEAST_SLEEP_NANOS) {

@@ -27,7 +27,9 @@ public final class TranslatedCall implements Recipient {
     /** Has the backend answer any call of a client. */
     public static void answer(Backend backend, Call call, Recipient client) {
         if (call.route() instanceof Route.Translated route) {
-            take(route.firstStep(), null, backend, call, client);
+            RpcStep step =
+                    call.position().isEmpty() ? route.firstStep() : RpcStep.passOn(route.calls(), call.position());
+            take(step, null, backend, call, client);
         } else {
             backend.answer(call, client);
         }
@@ -38,7 +40,7 @@ public final class TranslatedCall implements Recipient {
             case RpcStep.Done(Answer answer) -> client.answered(tip, answer);
             case RpcStep.Ask ask ->
                 backend.answer(
-                        Call.rpc(ask.body().array(), call.client()),
+                        Call.rpc(ask.body().array(), ask.position(), call.client()),
                         new TranslatedCall(backend, call, client, ask.then()));
         }
     }

@@ -174,8 +174,7 @@ public final class EventStream {
     private BlockName blocksAfter(@Nullable BlockName known) {
         long below = known == null ? tip.height() - 1 : known.height();
         BlockName last = known;
-        for (long step = 1; step <= Math.min(tip.height() - below, MOST_BLOCKS_A_TURN); step++) {
-            BlockHeader block = Objects.requireNonNull(at.snapshot().block(below + step));
+        for (BlockHeader block : at.newView().headersAbove(below, MOST_BLOCKS_A_TURN)) {
             last = BlockName.of(block);
             event("block", last, bodies.header(tip, block));
         }

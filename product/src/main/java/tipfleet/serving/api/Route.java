@@ -7,6 +7,8 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.CostClass;
+import tipfleet.serving.query.OutOfTimeException;
+import tipfleet.serving.query.PageRead;
 import tipfleet.serving.query.Read;
 
 /** What a request asks for, fully validated before any tip is consulted. */
@@ -43,6 +45,17 @@ public sealed interface Route {
 
         /** Runs the read. The position is empty, unless this query's last answer was a {@link Turn}. */
         Answer answer(ChainView chain, String position, Bodies bodies);
+
+        /** The error for an {@link OutOfTimeException}. Null if a client cannot ask for less. */
+        default @Nullable Answer askForLess(Bodies bodies) {
+            return read() instanceof PageRead<?>
+                    ? new Answer(
+                            Status.CONTENT_TOO_LARGE,
+                            bodies.rejection(
+                                    "too_slow",
+                                    OutOfTimeException.MESSAGE + "; ask for a lower limit, or fewer heights"))
+                    : null;
+        }
     }
 
     /**

@@ -7,6 +7,9 @@ public interface RpcHandler {
     /** The position of a request whose result may come in parts. */
     String IN_PARTS = "parts";
 
+    /** The position of a batch that asks strangers' contracts for small values. One that fails returns nothing, and a long result is cut. */
+    String SMALL_VALUES = "values";
+
     /**
      * Answers one request or batch from one tip. Called on a bounded pool, never on an event loop. The caller owns
      * the pin, and turns a {@link tipfleet.storage.store.DamagedDataException} into a refusal.

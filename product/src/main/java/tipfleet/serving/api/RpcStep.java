@@ -7,8 +7,17 @@ import tipfleet.serving.query.BlockName;
 
 /** What a {@link Route.Translated} request does next. */
 public sealed interface RpcStep {
-    /** Makes a JSON-RPC request. The function takes the reply and its block. It runs on an event loop, and may throw a {@code RefusalException}. */
-    record Ask(Bytes body, BiFunction<@Nullable BlockName, Answer, RpcStep> then) implements RpcStep {}
+    /**
+     * Makes a JSON-RPC request. The function takes the reply and its block. It runs on an event loop, and may throw a {@code RefusalException}.
+     *
+     * @param position as for {@link RpcHandler}
+     */
+    record Ask(Bytes body, String position, BiFunction<@Nullable BlockName, Answer, RpcStep> then) implements RpcStep {}
+
+    /** Makes a request whose reply is the client's answer, or a part of it. */
+    static RpcStep passOn(Bytes body, String position) {
+        return new Ask(body, position, (_, reply) -> new Done(reply));
+    }
 
     /** Answers the client, in the name of the last reply's block if there is one. */
     record Done(Answer answer) implements RpcStep {}

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
@@ -32,12 +31,8 @@ record TokenBalancesRoute(Address account, List<Address> assets) implements Rout
     private static final int WORD = Hash.BYTES;
     private static final int METHOD_NOT_FOUND = -32601;
 
-    /** An event loop parses the reply. Honest tokens' takes 10 KB. */
-    private static final int LONGEST_REPLY_BYTES = 256 << 10;
-
-    /** How nodes say that the contract itself failed, which is a fact of the block. */
-    private static final Pattern CONTRACT_FAILED =
-            Pattern.compile("(?i)revert|invalid ?(fe)?(opcode|jump)|bad ?(instruction|jump)");
+    /** Ten million. With a node's own limit, running out of gas would be no fact of the block. */
+    private static final String GAS = "0x989680";
 
     private static final Refused NO_UPSTREAM =
             new Refused("no_upstream", "token balances need a gateway that has an upstream node");
@@ -69,7 +64,7 @@ record TokenBalancesRoute(Address account, List<Address> assets) implements Rout
                         .put("id", id)
                         .put("method", "eth_call")
                         .putArray("params");
-                params.addObject().put("to", asset.toString()).put("data", data);
+                params.addObject().put("to", asset.toString()).put("data", data).put("gas", GAS);
                 params.add("latest");
             }
         }
@@ -78,7 +73,7 @@ record TokenBalancesRoute(Address account, List<Address> assets) implements Rout
 
     @Override
     public RpcStep firstStep() {
-        return new RpcStep.Ask(calls(), this::render);
+        return new RpcStep.Ask(calls(), RpcHandler.SMALL_VALUES, this::render);
     }
 
     @Override
@@ -87,10 +82,7 @@ record TokenBalancesRoute(Address account, List<Address> assets) implements Rout
     }
 
     private RpcStep render(@Nullable BlockName tip, Answer reply) {
-        if (reply.body().remaining() > LONGEST_REPLY_BYTES) {
-            throw new RefusalException(
-                    new Refused(FAILED.code(), "a token returned far more than a balance or a symbol"));
-        }
+
         Map<Integer, byte[]> byId = new TreeMap<>();
         JsonMapper.shared()
                 .readTree(reply.copy().body().array())
@@ -124,9 +116,7 @@ record TokenBalancesRoute(Address account, List<Address> assets) implements Rout
 
     /** Nothing if the contract has no such function. */
     private static byte[] returned(JsonNode reply) {
-        if (CONTRACT_FAILED.matcher(reply.at("/error/message").asString("")).find()) {
-            return Bytes.EMPTY.array();
-        }
+
         try {
             return Hex.parse(reply.path("result").asString(""));
         } catch (IllegalArgumentException _) {

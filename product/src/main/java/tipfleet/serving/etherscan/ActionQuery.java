@@ -14,10 +14,13 @@ import tipfleet.serving.query.BlockAtTimeRead;
 import tipfleet.serving.query.ChainIdRead;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.Lookup;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.ReadLimitException;
 
 /** An action that a replica answers from the tip. */
 record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
+    private static final String SMALLER = "Please select a smaller result dataset: ";
+
     @Override
     public Answer answer(ChainView chain, String position, Bodies bodies) {
         if (read.chainId() != null && !isChain(read.chainId(), chain)) {
@@ -37,12 +40,17 @@ record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
                                     : RestAbsence.of(why, chain).message() + searched(why, chain));
             };
         } catch (ReadLimitException e) {
-            return Envelopes.error("Please select a smaller result dataset: " + e.getMessage());
+            return Envelopes.error(SMALLER + e.getMessage());
         } catch (NumberedPage.BeforeFirstBlockException _) {
             long first = chain.firstHeight();
             return Envelopes.error("History begins at block " + first + "; give startblock=" + first
                     + ", or for logs fromBlock=" + first);
         }
+    }
+
+    @Override
+    public Answer askForLess(Bodies bodies) {
+        return Envelopes.error(SMALLER + OutOfTimeException.MESSAGE);
     }
 
     private static String searched(Absence why, ChainView chain) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.Route;
+import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.RpcStep;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.json.JsonMapper;
@@ -53,7 +54,7 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
 
     @Override
     public RpcStep firstStep() {
-        RpcStep call = new RpcStep.Ask(calls, (_, reply) -> new RpcStep.Done(reply));
+        RpcStep call = RpcStep.passOn(calls, RpcHandler.IN_PARTS);
         if (chainId == null) {
             return call;
         }
@@ -62,6 +63,7 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
                 "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_chainId\"}".getBytes(StandardCharsets.US_ASCII);
         return new RpcStep.Ask(
                 Bytes.wrap(question),
+                "",
                 (_, reply) -> JsonMapper.shared()
                                 .readTree(reply.copy().body().array())
                                 .path("result")

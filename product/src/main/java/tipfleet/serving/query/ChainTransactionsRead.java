@@ -30,7 +30,7 @@ public record ChainTransactionsRead(Paging paging) implements PageRead<StoredTra
             return Lookup.of(page.build(paging::at, historyFrom));
         }
         List<StoredTransaction> items = page.items();
-        Cursor next = paging.mayPassOver(items)
+        Cursor next = items.isEmpty()
                 ? paging.at(chain.header(heights.getLast()), paging.ascending() ? Integer.MAX_VALUE : 0)
                 : paging.at(items.getLast());
         return Lookup.of(new Page<>(items, next, historyFrom));

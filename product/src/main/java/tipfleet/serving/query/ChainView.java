@@ -1,12 +1,13 @@
 package tipfleet.serving.query;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
@@ -160,6 +161,15 @@ public final class ChainView {
         return Objects.requireNonNull(snapshot.block(height));
     }
 
+    /** Up to so many blocks above a height that is not below the first block's parent. */
+    public List<BlockHeader> headersAbove(long height, long most) {
+        return overlapped(
+                LongStream.rangeClosed(1, Math.min(tip().height() - height, most))
+                        .boxed()
+                        .toList(),
+                step -> header(height + step));
+    }
+
     /** The height that a name stands for, whether or not the fleet has a block there. */
     public Lookup<Long> height(BlockId id) {
         if (resumed != null) {
@@ -188,9 +198,11 @@ public final class ChainView {
         return snapshot.account(address, asOf.height());
     }
 
-    long historyLength(Address address) { return snapshot.historyLength(address, level); }
+    long historyLength(Address address) {
+        return snapshot.historyLength(address, level);
+    }
 
-/** For reads of one page, which its own limit bounds. */
+    /** For reads of one page, which its own limit bounds. */
     Snapshot snapshot() {
         return snapshot;
     }
@@ -307,7 +319,9 @@ public final class ChainView {
 
     /** The results that are not null, of reads that are small whatever the ledger holds. They wait for old history side by side. */
     static <T, R> List<R> overlapped(List<T> items, Function<T, @Nullable R> read) {
-if (items.size() == 1) { return Stream.ofNullable(read.apply(items.getFirst())).toList(); }
+        if (items.size() == 1) {
+            return Stream.ofNullable(read.apply(items.getFirst())).toList();
+        }
         return items.stream()
                 .gather(Gatherers.windowFixed(SMALL_READS_AT_ONCE))
                 .flatMap(some -> OverlappedReads.each(some, Integer.MAX_VALUE, read).stream())

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,15 +48,17 @@ public final class EventSearch {
     private final Set<Bytes> keys;
     private final ScanRange range;
     private final ObjLongConsumer<BitSet> narrowing;
-private final List<KeyScan> scans;
+    private final List<KeyScan> scans;
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** The range's limit says about how many transactions will be wanted. */
-    public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) { this(chain, keys, range, (_, _) -> {}); }
+    public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) {
+        this(chain, keys, range, (_, _) -> {});
+    }
 
-/** @param narrowing clears, among the indexes of the transactions at a height, those that need not be read */
-EventSearch(ChainView chain, List<Bytes> keys, ScanRange range, ObjLongConsumer<BitSet> narrowing) {
-this.narrowing = narrowing;
+    /** @param narrowing clears, among the indexes of the transactions at a height, those that need not be read */
+    EventSearch(ChainView chain, List<Bytes> keys, ScanRange range, ObjLongConsumer<BitSet> narrowing) {
+        this.narrowing = narrowing;
         this.chain = chain;
         this.keys = Set.copyOf(keys);
         this.range = range;
@@ -136,7 +139,7 @@ this.narrowing = narrowing;
         BitSet union = new BitSet();
         ofKeys.forEach(postings -> union.or(postings.transactions()));
         narrowing.accept(union, height);
-queueSpans(height, new Postings(union, ofKeys.getFirst().hasMembers()));
+        queueSpans(height, new Postings(union, ofKeys.getFirst().hasMembers()));
         return true;
     }
 

@@ -69,7 +69,8 @@ public record EventsRead<T>(EventPattern<T> pattern, Paging paging) implements P
             bytes += stored.transaction().weightBytes();
             if (matches.isEmpty() && !more) {
                 misses++;
-                reached = paging.mayPassOver(items) ? stored : reached;
+                // A cursor must live exactly as long as its last item's block.
+                reached = items.isEmpty() ? stored : reached;
             }
             for (Placed<T> match : paging.ascending() ? matches : matches.reversed()) {
                 more |= items.size() == paging.limit();

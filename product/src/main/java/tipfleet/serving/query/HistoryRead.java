@@ -1,16 +1,16 @@
 package tipfleet.serving.query;
 
-import tipfleet.protocol.ledger.Transaction;
-import java.util.function.Predicate;
 import java.util.ArrayList;
-import java.util.List;
-import tipfleet.storage.ethereum.TransferRules;
 import java.util.Comparator;
-import tipfleet.protocol.chain.FeatureLevel;
+import java.util.List;
 import java.util.function.Consumer;
-import tipfleet.storage.index.EventKeys;
+import java.util.function.Predicate;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockfile.Prefetcher;
+import tipfleet.storage.ethereum.TransferRules;
+import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
@@ -20,49 +20,67 @@ import tipfleet.storage.store.StoredTransaction;
  * just in a log or as a new contract are found among those that {@code EVENTS} has under its transfers.
  */
 public record HistoryRead(Address address, Paging paging) implements PageRead<StoredTransaction> {
-private static final Comparator<StoredTransaction> OLDEST_FIRST = Comparator.comparingLong((StoredTransaction stored) -> stored.block().height()).thenComparingInt(StoredTransaction::index);
+    private static final Comparator<StoredTransaction> OLDEST_FIRST = Comparator.comparingLong(
+                    (StoredTransaction stored) -> stored.block().height())
+            .thenComparingInt(StoredTransaction::index);
 
     @Override
     public Lookup<Page<StoredTransaction>> page(ChainView chain) {
         ScanRange range = paging.range(chain);
         PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
         if (!range.isEmpty()) {
-List<StoredTransaction> found = onePage(wantsMore -> chain.snapshot().history(address, range, wantsMore));
-if (chain.hasLevel(FeatureLevel.TWO) && found.addAll(derived(chain, range, found))) {
-found.sort(range.ascending() ? OLDEST_FIRST : OLDEST_FIRST.reversed());
-}
-boolean _ = found.stream().allMatch(page::offer);
-}
-return Lookup.of(page.build(paging::at, chain.historyFrom(paging.heights())));
-}
+            List<StoredTransaction> found =
+                    onePage(wantsMore -> chain.snapshot().history(address, range, wantsMore));
+            if (chain.hasLevel(FeatureLevel.TWO) && found.addAll(derived(chain, range, found))) {
+                found.sort(range.ascending() ? OLDEST_FIRST : OLDEST_FIRST.reversed());
+            }
+            boolean _ = found.stream().allMatch(page::offer);
+        }
+        return Lookup.of(page.build(paging::at, chain.historyFrom(paging.heights())));
+    }
 
-/** What a page would take from that source, with the item that it would turn away. */
-private List<StoredTransaction> onePage(Consumer<Predicate<StoredTransaction>> source) {
-PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
-List<StoredTransaction> offered = new ArrayList<>();
-source.accept(stored -> offered.add(stored) && page.offer(stored));
-return offered;
-}
+    /** What a page would take from that source, with the item that it would turn away. */
+    private List<StoredTransaction> onePage(Consumer<Predicate<StoredTransaction>> source) {
+        PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
+        List<StoredTransaction> offered = new ArrayList<>();
+        source.accept(stored -> offered.add(stored) && page.offer(stored));
+        return offered;
+    }
 
-/** The transactions that belong among those, of which the account is a {@linkplain TransferRules#derivedParties derived party}. */
-private List<StoredTransaction> derived(ChainView chain, ScanRange range, List<StoredTransaction> published) {
-StoredTransaction end = published.stream().allMatch(PageBuilder.ofTransactions(paging.limit())::offer) ? null : published.getLast();
-long endHeight = end == null ? -1 : end.block().height();
-ScanRange reached = end == null ? range : range.ascending() ? range.within(0, endHeight) : range.within(endHeight, range.top());
-ScanRange searched = reached.within(0, chain.snapshot().highestWithMember());
-if (searched.isEmpty()) { return List.of(); }
-EventSearch search = new EventSearch(chain, List.of(EventKeys.transfers(address)), searched, (indexes, height) -> {
-for (StoredTransaction known : published) { if (known.block().height() == height) { indexes.clear(known.index()); } }
-if (end != null && height == endHeight) {
-indexes.clear(range.ascending() ? end.index() : 0, range.ascending() ? Integer.MAX_VALUE : end.index());
-}
-});
-return onePage(wantsMore -> search.run(stored -> !isDerivedParty(stored.transaction()) || wantsMore.test(stored)));
-}
+    /** The transactions that belong among those, of which the account is a {@linkplain TransferRules#derivedParties derived party}. */
+    private List<StoredTransaction> derived(ChainView chain, ScanRange range, List<StoredTransaction> published) {
+        StoredTransaction end = published.stream().allMatch(PageBuilder.ofTransactions(paging.limit())::offer)
+                ? null
+                : published.getLast();
+        long endHeight = end == null ? -1 : end.block().height();
+        ScanRange reached = end == null
+                ? range
+                : range.ascending() ? range.within(0, endHeight) : range.within(endHeight, range.top());
+        ScanRange searched = reached.within(0, chain.snapshot().highestWithMember());
+        if (searched.isEmpty()) {
+            return List.of();
+        }
+        EventSearch search =
+                new EventSearch(chain, List.of(EventKeys.transfers(address)), searched, (indexes, height) -> {
+                    for (StoredTransaction known : published) {
+                        if (known.block().height() == height) {
+                            indexes.clear(known.index());
+                        }
+                    }
+                    if (end != null && height == endHeight) {
+                        indexes.clear(
+                                range.ascending() ? end.index() : 0,
+                                range.ascending() ? Integer.MAX_VALUE : end.index());
+                    }
+                });
+        return onePage(
+                wantsMore -> search.run(stored -> !isDerivedParty(stored.transaction()) || wantsMore.test(stored)));
+    }
 
-private boolean isDerivedParty(Transaction transaction) {
-return TransferRules.derivedParties(transaction, TransferRules.of(transaction)).contains(address);
-}
+    private boolean isDerivedParty(Transaction transaction) {
+        return TransferRules.derivedParties(transaction, TransferRules.of(transaction))
+                .contains(address);
+    }
 
     @Override
     public String label() {

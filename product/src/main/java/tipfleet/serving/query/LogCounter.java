@@ -1,5 +1,7 @@
 package tipfleet.serving.query;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.storage.ethereum.JsonSpan;
@@ -8,13 +10,14 @@ import tipfleet.storage.store.StoredTransaction;
 
 /**
  * Numbers the logs that were published without a {@code logIndex}. That counts all earlier logs of the block, and no block file has
- * the count, so it reads the earlier transactions. When it is asked in block order, it reads each of them once.
+ * the count, so it reads the earlier transactions. While it is asked about one block, in any order, it reads each of them once.
  */
 public final class LogCounter {
     private final ChainView chain;
     private @Nullable BlockHeader block;
-    private int transactions;
-    private long logs;
+
+    /** For each transaction that has been reached, how many logs come before it. */
+    private final List<Long> logsBefore = new ArrayList<>();
 
     public LogCounter(ChainView chain) {
         this.chain = chain;
@@ -22,25 +25,26 @@ public final class LogCounter {
 
     /** How many logs its block has before this transaction. It takes nothing of the request's budgets, which must not depend on what is remembered here. */
     public long before(StoredTransaction stored) {
-        if (!stored.block().equals(block) || stored.index() < transactions) {
+        if (!stored.block().equals(block)) {
             block = stored.block();
-            transactions = 0;
-            logs = 0;
+            logsBefore.clear();
+            logsBefore.add(0L);
         }
-        if (transactions < stored.index()) {
-            chain.snapshot().transactions(stored.block(), transactions, stored.index() - transactions, this::count);
+        int counted = logsBefore.size() - 1;
+        if (counted < stored.index()) {
+            chain.snapshot().transactions(stored.block(), counted, stored.index() - counted, this::count);
         }
-        return logs;
+        return logsBefore.get(stored.index());
     }
 
     private boolean count(StoredTransaction earlier) {
+        long logs = logsBefore.getLast();
         for (JsonSpan.Entries log = TransactionMember.logsOf(
                                 earlier.transaction().ethereum())
                         .elements();
                 log.next(); ) {
             logs++;
         }
-        transactions++;
-        return true;
+        return logsBefore.add(logs);
     }
 }

@@ -1,6 +1,5 @@
 package tipfleet.serving.query;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -32,11 +31,6 @@ public record Paging(
         }
         long height = cursor.block().height();
         return all.contains(height) ? all.after(height, cursor.index()) : all.from(height);
-    }
-
-    /** Whether a cursor may lie beyond these items. One below them would outlast a fork that removes them all. */
-    boolean mayPassOver(List<?> items) {
-        return ascending || items.isEmpty();
     }
 
     Cursor at(BlockHeader block, int index) {

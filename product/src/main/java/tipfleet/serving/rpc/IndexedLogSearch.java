@@ -7,6 +7,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.EventSearch;
 import tipfleet.serving.query.LogPattern;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.ReadLimitException;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.storage.run.ScanRange;
@@ -29,6 +30,15 @@ final class IndexedLogSearch {
     private int found;
     private int misses;
 
+    /** How far it had come while the index was still of use. */
+    private long usefulHeight;
+
+    /** How far it had come after the last power of two of its transactions, and after half as many. */
+    private long markedHeight;
+
+    private long earlyHeight;
+    private int transactions;
+
     IndexedLogSearch(LogPattern pattern, ChainView chain, ResultBuffer results, ScanRange range) {
         this.pattern = pattern;
         this.chain = chain;
@@ -50,19 +60,22 @@ final class IndexedLogSearch {
         try {
             search.run(stored -> write(stored, search));
         } catch (RpcException | ReadLimitException e) {
-            // Infura's words, which indexers parse.
-            throw new RpcException(
-                    TOO_LARGE,
-                    "%s. Try with this block range [%s, %s]"
-                            .formatted(
-                                    e.getMessage(),
-                                    Quantity.format(range.bottom()),
-                                    Quantity.format(Math.max(range.bottom(), height - 1))));
+            // A short range with more misses would be scanned, which may read too much.
+            long end = height - range.bottom() <= LogSearch.MAX_RANGE ? usefulHeight : height;
+            throw new RpcException(TOO_LARGE, e.getMessage() + ". " + advice(range.bottom(), end));
+        } catch (OutOfTimeException e) {
+            throw new OutOfTimeException(advice(range.bottom(), Math.min(usefulHeight, earlyHeight)));
         }
         if (isInVain()) {
             results.json.truncate(start);
         }
         return !isInVain();
+    }
+
+    /** Names the heights from one to below the other, or else the first alone. These are Infura's words, which indexers parse. */
+    static String advice(long from, long end) {
+        return "Try with this block range [%s, %s]"
+                .formatted(Quantity.format(from), Quantity.format(Math.max(from, end - 1)));
     }
 
     /** A scan skips blocks by all of the pattern's conditions, and the index by only one. */
@@ -77,6 +90,11 @@ final class IndexedLogSearch {
     private boolean write(StoredTransaction stored, EventSearch search) {
         int before = found;
         height = stored.block().height();
+        usefulHeight = misses > MOST_MISSES ? usefulHeight : height;
+        if (Integer.bitCount(++transactions) == 1) {
+            earlyHeight = markedHeight;
+            markedHeight = height;
+        }
         pattern.forEachMatch(stored, (log, position) -> {
             found++;
             results.json.separate();

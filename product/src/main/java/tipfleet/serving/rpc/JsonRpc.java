@@ -14,6 +14,7 @@ import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
 import tipfleet.serving.query.ChainView;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.rpc.Request.Call;
 import tipfleet.serving.rpc.Request.Entry;
 import tipfleet.serving.rpc.Request.Malformed;
@@ -47,6 +48,15 @@ public final class JsonRpc implements RpcHandler {
                     Status.PARTIAL.code,
                     true,
                     Turn.end(replies.results.json, ended.next.toString(), true).toBytes());
+        } catch (OutOfTimeException e) {
+            boolean alone = request.entries().size() == 1;
+            if (alone && e.advice == null) {
+                throw e;
+            }
+            var error = new RpcException(
+                    RpcException.Code.TOO_LARGE,
+                    OutOfTimeException.MESSAGE + ". " + (alone ? e.advice : "Send fewer calls at once"));
+            return new Reply(Status.OK.code, false, failAll(request, alone ? LogSearch.reworded(error) : error));
         }
     }
 
@@ -91,12 +101,14 @@ public final class JsonRpc implements RpcHandler {
 
     @Override
     public byte[] refuse(byte[] body, String message) {
-        Request request = Request.parse(body);
-        RpcException refusal = new RpcException(REFUSED, message);
+        return failAll(Request.parse(body), new RpcException(REFUSED, message));
+    }
+
+    private static byte[] failAll(Request request, RpcException error) {
         RpcReplies replies = new RpcReplies(request.batch());
         for (Entry entry : request.entries()) {
             if (!entry.isNotification()) {
-                replies.error(entry.id(), refusal);
+                replies.error(entry.id(), error);
             }
         }
         return replies.finish();

@@ -14,6 +14,7 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.LogRangeRead;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -83,8 +84,8 @@ final class LogSearch {
     private boolean isPollOfNoBlock(long from, long to) {
         return from > to
                 && from - to <= MOST_REVERSED
-                && filter.to() instanceof BlockId.ByHeight
-                && chain.hasLevel(FeatureLevel.ONE);
+                && filter.to() != BlockId.Tag.LATEST
+                && chain.hasLevel(filter.to() instanceof BlockId.ByHeight ? FeatureLevel.ONE : FeatureLevel.TWO);
     }
 
     private void searchRange(long from, long to) {
@@ -118,7 +119,11 @@ final class LogSearch {
         for (long left = to - from; left >= 0; left -= STRETCH_BLOCKS) {
             long first = to - left;
             chain.prefetchMembers(first, first + Math.min(left, 2 * STRETCH_BLOCKS - 1));
-            searchStretch(first, first + Math.min(left, STRETCH_BLOCKS - 1), from == to);
+            try {
+                searchStretch(first, first + Math.min(left, STRETCH_BLOCKS - 1), from == to);
+            } catch (OutOfTimeException e) {
+                throw from == to ? e : new OutOfTimeException(IndexedLogSearch.advice(from, from + (first - from) / 2));
+            }
         }
     }
 

@@ -60,11 +60,18 @@ final class NodeCalls {
     private final UpstreamNode node;
     private final InetAddress client;
     private final BooleanSupplier clientWaits;
+    private final boolean smallValues;
 
     /** The longest that a call has waited in vain. Later calls that would wait no longer are not made. */
     private final AtomicLong silentNanos = new AtomicLong();
 
     NodeCalls(UpstreamNode node, InetAddress client, BooleanSupplier clientWaits) {
+        this(node, client, clientWaits, false);
+    }
+
+    /** With {@code smallValues}, pinned calls give what {@link SmallValues} makes of their replies. */
+    NodeCalls(UpstreamNode node, InetAddress client, BooleanSupplier clientWaits, boolean smallValues) {
+        this.smallValues = smallValues;
         this.client = client;
         this.node = node;
         this.clientWaits = clientWaits;
@@ -106,6 +113,10 @@ final class NodeCalls {
 
     private CallOutcome runPinned(RpcCall call) throws InterruptedException {
         JsonNode reply = ask(call, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer);
+        String value = smallValues ? SmallValues.of(reply) : null;
+        if (value != null) {
+            return new CallOutcome("result", NODES.stringNode(value), true);
+        }
         JsonNode error = reply.path("error");
         if (error.path("code").intValue(0) == REVERTED) {
             // Clients word a revert differently, but its data says it all.

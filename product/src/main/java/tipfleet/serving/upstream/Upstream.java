@@ -71,7 +71,9 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public void answer(Call call, Recipient recipient) {
-            boolean fromClient = call.position().isEmpty() || call.position().equals(RpcHandler.IN_PARTS);
+            boolean fromClient = call.position().isEmpty()
+                    || call.position().equals(RpcHandler.IN_PARTS)
+                    || call.position().equals(RpcHandler.SMALL_VALUES);
             if (call.isRpc()
                     && fromClient
                     && UpstreamMethods.mayNeedNode(call.body().array())) {
@@ -131,7 +133,11 @@ public final class Upstream implements AutoCloseable {
                 }
                 Merged merged = request.answer(
                         batch -> post(Call.rpc(batch, call.client()), recipient, memory),
-                        new NodeCalls(node, call.client(), recipient::isWaiting),
+                        new NodeCalls(
+                                node,
+                                call.client(),
+                                recipient::isWaiting,
+                                call.position().equals(RpcHandler.SMALL_VALUES)),
                         memory);
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));

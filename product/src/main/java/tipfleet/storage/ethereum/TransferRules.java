@@ -1,12 +1,12 @@
 package tipfleet.storage.ethereum;
 
-import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -59,15 +59,20 @@ public final class TransferRules {
     }
 
     /** The accounts that those transfers of the transaction name, beside its {@linkplain Transaction#parties published parties}. */
-public static Set<Address> derivedParties(Transaction transaction, List<AssetTransfer> transfers) {
-if (transfers.size() == transaction.transfers().size()) { return Set.of(); }
-Set<Address> parties = new LinkedHashSet<>();
-for (AssetTransfer transfer : transfers) { parties.add(transfer.from()); parties.add(transfer.to()); }
-transaction.parties().forEach(parties::remove);
-return parties;
-}
+    public static Set<Address> derivedParties(Transaction transaction, List<AssetTransfer> transfers) {
+        if (transfers.size() == transaction.transfers().size()) {
+            return Set.of();
+        }
+        Set<Address> parties = new LinkedHashSet<>();
+        for (AssetTransfer transfer : transfers) {
+            parties.add(transfer.from());
+            parties.add(transfer.to());
+        }
+        transaction.parties().forEach(parties::remove);
+        return parties;
+    }
 
-/** The contract that a transaction created, if its receipt names one. */
+    /** The contract that a transaction created, if its receipt names one. */
     public static @Nullable Address created(Transaction transaction) {
         return transaction.to() != null || !transaction.succeeded()
                 ? null

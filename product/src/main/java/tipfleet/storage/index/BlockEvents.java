@@ -1,12 +1,12 @@
 package tipfleet.storage.index;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,14 +23,14 @@ public final class BlockEvents {
     /** A block file has under 2 GiB, and a transaction takes over 32 bytes. */
     private static final long INDEX_MASK = (1 << 26) - 1;
 
-private static final int MAP_ENTRY_BYTES = 72;
+    private static final int MAP_ENTRY_BYTES = 72;
 
     /** Sorted. Each is the start of a key, and a transaction's index. */
     private final long[] entries;
 
     private final BlockHoldings holdings;
     private final Map<Address, Integer> derivedMentions = new HashMap<>();
-private final boolean hasMembers;
+    private final boolean hasMembers;
 
     /** Reads the whole file, for as long as {@code pace} allows. */
     public BlockEvents(BlockFile file, IndexPass.Pace pace) throws IOException {
@@ -40,7 +40,7 @@ private final boolean hasMembers;
         pass.onEventKey((key, index) -> all.add(start(key) | index));
         pass.onTransfers(transfers -> AssetIndex.forEach(transfers, held::add));
         pass.onDerivedParty((party, _) -> derivedMentions.merge(party, 1, Integer::sum));
-pass.run(file);
+        pass.run(file);
         holdings = new BlockHoldings(held);
         long[] sorted = all.build().sorted().toArray();
         entries = IntStream.range(0, sorted.length)
@@ -51,10 +51,13 @@ pass.run(file);
     }
 
     public int sizeBytes() {
-        return entries.length * Long.BYTES + holdings.sizeBytes() + derivedMentions.size() * MAP_ENTRY_BYTES; }
+        return entries.length * Long.BYTES + holdings.sizeBytes() + derivedMentions.size() * MAP_ENTRY_BYTES;
+    }
 
-/** How many of the block's transactions name the account only in a transfer that was not published. */
-public int derivedMentions(Address account) { return derivedMentions.getOrDefault(account, 0); }
+    /** How many of the block's transactions name the account only in a transfer that was not published. */
+    public int derivedMentions(Address account) {
+        return derivedMentions.getOrDefault(account, 0);
+    }
 
     /** Exactly the tokens that the account sends or receives in this block. */
     public List<Bytes> assetsOf(Address account) {

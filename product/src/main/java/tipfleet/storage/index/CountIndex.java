@@ -1,9 +1,9 @@
 package tipfleet.storage.index;
 
-import tipfleet.protocol.ledger.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.Fields;
 
 /**
@@ -13,11 +13,11 @@ import tipfleet.storage.blockfile.Fields;
 public final class CountIndex extends Index {
     private final boolean allTransfers;
 
-/** Without {@code allTransfers}, only published transfers name an account. */
-CountIndex(String name, int id, boolean allTransfers) {
-super(name, id, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
-this.allTransfers = allTransfers;
-}
+    /** Without {@code allTransfers}, only published transfers name an account. */
+    CountIndex(String name, int id, boolean allTransfers) {
+        super(name, id, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
+        this.allTransfers = allTransfers;
+    }
 
     /** What one entry says: so many transactions from the one height to the other. */
     public record Subtotal(long lowest, long highest, long count) {
@@ -33,7 +33,9 @@ this.allTransfers = allTransfers;
     @Override
     public void extract(IndexPass block, EntrySink sink) {
         block.onParty((bytes, keyAt, transaction, _) -> sink.add(bytes, keyAt, transaction.index(), bytes, 0, 0));
-if (allTransfers) { block.onDerivedParty((party, index) -> sink.add(party.toBytes(), 0, index, Bytes.EMPTY.array(), 0, 0)); }
+        if (allTransfers) {
+            block.onDerivedParty((party, index) -> sink.add(party.toBytes(), 0, index, Bytes.EMPTY.array(), 0, 0));
+        }
     }
 
     @Override

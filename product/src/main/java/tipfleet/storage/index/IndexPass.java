@@ -1,11 +1,11 @@
 package tipfleet.storage.index;
 
-import tipfleet.protocol.ledger.Address;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockfile.BlockFile;
@@ -35,7 +35,7 @@ public final class IndexPass {
     private final List<ObjIntConsumer<Bytes>> eventKeys = new ArrayList<>();
     private final List<Consumer<List<AssetTransfer>>> transfers = new ArrayList<>();
     private final List<ObjIntConsumer<Address>> derivedParties = new ArrayList<>();
-private final List<Runnable> ends = new ArrayList<>();
+    private final List<Runnable> ends = new ArrayList<>();
     private final Pace pace;
     private boolean hasMembers;
 
@@ -59,9 +59,11 @@ private final List<Runnable> ends = new ArrayList<>();
     }
 
     /** Asks for each transaction's {@linkplain TransferRules#derivedParties derived parties}, with its index. */
-public void onDerivedParty(ObjIntConsumer<Address> visitor) { derivedParties.add(visitor); }
+    public void onDerivedParty(ObjIntConsumer<Address> visitor) {
+        derivedParties.add(visitor);
+    }
 
-/** Asks for each account that the block changes. */
+    /** Asks for each account that the block changes. */
     public void onState(KeyScanner.States visitor) {
         states.add(visitor);
     }
@@ -90,7 +92,8 @@ public void onDerivedParty(ObjIntConsumer<Address> visitor) { derivedParties.add
     public void run(BlockFile file) throws IOException {
         try {
             boolean wantsMembers = wantsEvents() || !derivedParties.isEmpty();
-if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) { hasMembers = wantsMembers && !new BlockMember(file.ethereum()).isAbsent();
+            if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) {
+                hasMembers = wantsMembers && !new BlockMember(file.ethereum()).isAbsent();
                 scanner.scanTransactions(file, new Transactions());
             }
             for (KeyScanner.States visitor : states) {
@@ -103,7 +106,8 @@ if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) { hasMembers = want
         } finally {
             eventKeys.clear();
             transfers.clear();
-            derivedParties.clear(); ends.clear();
+            derivedParties.clear();
+            ends.clear();
             hashes.clear();
             parties.clear();
             states.clear();
@@ -120,7 +124,9 @@ if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) { hasMembers = want
                 ? TransferRules.of(transaction)
                 : EventKeys.forEach(transaction, key -> eventKeys.forEach(visitor -> visitor.accept(key, index)));
         transfers.forEach(visitor -> visitor.accept(all));
-for (ObjIntConsumer<Address> visitor : derivedParties) { TransferRules.derivedParties(transaction, all).forEach(party -> visitor.accept(party, index)); }
+        for (ObjIntConsumer<Address> visitor : derivedParties) {
+            TransferRules.derivedParties(transaction, all).forEach(party -> visitor.accept(party, index));
+        }
     }
 
     private final class Transactions implements KeyScanner.Transactions {

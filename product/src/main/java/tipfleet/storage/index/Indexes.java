@@ -17,8 +17,8 @@ public record Indexes(List<Index> all) {
     public static final Index ASSETS = new AssetIndex();
     public static final Index TOTALS = new CountIndex("TOTALS", 23, true);
 
-/** What {@link FeatureLevel#ONE} cuts in the place of {@link #TOTALS}. Release 0.7.0's runs of it are wrong for keys that share a point. */
-public static final Index COUNTS = new CountIndex("COUNTS", 22, false);
+    /** What {@link FeatureLevel#ONE} cuts in the place of {@link #TOTALS}. Release 0.7.0's runs of it are wrong for keys that share a point. */
+    public static final Index COUNTS = new CountIndex("COUNTS", 22, false);
 
     /** All that release 0.6.0 can read in a catalog. */
     private static final Indexes BASE = new Indexes(List.of(BLOCKS, BALANCES, TRANSACTIONS, HISTORY, STATES));
@@ -40,13 +40,24 @@ public static final Index COUNTS = new CountIndex("COUNTS", 22, false);
 
     /** Those that a fleet cuts at that {@link FeatureLevel}. */
     public Indexes at(int level) {
-        return level == FeatureLevel.BASE ? BASE : new Indexes(all.stream().map(index -> index.equals(TOTALS) ? countsAt(level) : index).toList()); }
+        return level == FeatureLevel.BASE
+                ? BASE
+                : new Indexes(all.stream()
+                        .map(index -> index.equals(TOTALS) ? countsAt(level) : index)
+                        .toList());
+    }
 
-/** The index that has the lengths of histories at that level. */
-public static Index countsAt(int level) { return level >= FeatureLevel.TWO ? TOTALS : COUNTS; }
+    /** The index that has the lengths of histories at that level. */
+    public static Index countsAt(int level) {
+        return level >= FeatureLevel.TWO ? TOTALS : COUNTS;
+    }
 
-/** These, and the one that only a lower level cuts. Its runs are still merged and kept. */
-public List<Index> known() { return all.contains(TOTALS) ? Stream.concat(all.stream(), Stream.of(COUNTS)).toList() : all; }
+    /** These, and the one that only a lower level cuts. Its runs are still merged and kept. */
+    public List<Index> known() {
+        return all.contains(TOTALS)
+                ? Stream.concat(all.stream(), Stream.of(COUNTS)).toList()
+                : all;
+    }
 
     /** Those that history may have been sealed without. */
     public List<Index> added() {
@@ -66,6 +77,9 @@ public List<Index> known() { return all.contains(TOTALS) ? Stream.concat(all.str
     public @Nullable Index withId(int id) {
         for (Index index : all) {
             if (index.id() == id) {
-                return index; } } return id == COUNTS.id() ? COUNTS : null;
+                return index;
+            }
+        }
+        return id == COUNTS.id() ? COUNTS : null;
     }
 }

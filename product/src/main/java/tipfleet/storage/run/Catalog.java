@@ -1,14 +1,14 @@
 package tipfleet.storage.run;
 
-import java.util.Set;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,16 +105,19 @@ public record Catalog(
     }
 
     /**
- * Heights among which are all where some tip's history may begin: the fleet's first, and that of each import. The imported runs of {@link
- * Indexes#ASSETS} show the latter, since they are never merged.
- */
-public NavigableSet<Long> seams() {
-NavigableSet<Long> seams = new TreeSet<>(Set.of(firstHeight()));
-runs(Indexes.ASSETS).stream().map(each -> each.run().first()).filter(height -> height < firstHeight()).forEach(seams::add);
-return seams;
-}
+     * Heights among which are all where some tip's history may begin: the fleet's first, and that of each import. The imported runs of {@link
+     * Indexes#ASSETS} show the latter, since they are never merged.
+     */
+    public NavigableSet<Long> seams() {
+        NavigableSet<Long> seams = new TreeSet<>(Set.of(firstHeight()));
+        runs(Indexes.ASSETS).stream()
+                .map(each -> each.run().first())
+                .filter(height -> height < firstHeight())
+                .forEach(seams::add);
+        return seams;
+    }
 
-/** The highest sealed height; -1 while there is none. */
+    /** The highest sealed height; -1 while there is none. */
     public long topHeight() {
         return top == null ? -1 : top.block().height();
     }
@@ -195,9 +198,11 @@ return seams;
         long height = rewind.base().block().height();
         long from = Math.min(height + 1, dropped == null ? Long.MAX_VALUE : dropped.fromHeight());
         long covered = -1;
-boolean recounted = !runs(Indexes.TOTALS).isEmpty();
-for (SizedRun each : allRuns) {
-if (recounted && each.run().kind().equals(Indexes.COUNTS)) { continue; }
+        boolean recounted = !runs(Indexes.TOTALS).isEmpty();
+        for (SizedRun each : allRuns) {
+            if (recounted && each.run().kind().equals(Indexes.COUNTS)) {
+                continue;
+            }
             if (each.run().upTo(rewind.base()) == null) {
                 from = Math.min(from, each.run().first());
             } else if (!each.run().kind().canTruncate()) {

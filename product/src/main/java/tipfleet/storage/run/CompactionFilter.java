@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.index.Index;
-import tipfleet.storage.index.Reducer;
 
 /**
  * Decides what a part keeps of the entries that a cut or a merge gives it.

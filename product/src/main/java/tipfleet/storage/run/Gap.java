@@ -23,12 +23,15 @@ public record Gap(long first, long last) {
     }
 
     private static void split(long first, long last, Catalog catalog, List<Gap> gaps) {
-long from = first;
-for (long seam : catalog.seams().subSet(first, false, last, true)) { gaps.add(new Gap(from, seam - 1)); from = seam; }
-gaps.add(new Gap(from, last));
-}
+        long from = first;
+        for (long seam : catalog.seams().subSet(first, false, last, true)) {
+            gaps.add(new Gap(from, seam - 1));
+            from = seam;
+        }
+        gaps.add(new Gap(from, last));
+    }
 
-public static long heights(Index kind, Catalog catalog) {
+    public static long heights(Index kind, Catalog catalog) {
         return of(kind, catalog).stream()
                 .mapToLong(gap -> gap.last - gap.first + 1)
                 .sum();

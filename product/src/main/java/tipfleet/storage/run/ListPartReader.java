@@ -16,8 +16,8 @@ final class ListPartReader implements PartReader {
 
     private static final int PAGES_BACK_AT_ONCE = 5;
 
-/** What a page is charged. It is only checked and skimmed, and the entries that are taken from it are charged apart. */
-private static final int PAGE_WORK_BYTES = 512;
+    /** What a page is charged. It is only checked and skimmed, and the entries that are taken from it are charged apart. */
+    private static final int PAGE_WORK_BYTES = 512;
 
     private final Part part;
     private final Shards shards;

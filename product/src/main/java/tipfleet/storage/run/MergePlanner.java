@@ -1,10 +1,10 @@
 package tipfleet.storage.run;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.index.Index;
@@ -78,8 +78,9 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         long highest = catalog.topHeight() - (level == 0 || kind.canTruncate() ? 0 : policy.forkHeights());
         return kind.mergeRule() == MergeRule.REDUCED
                 ? catalog.runs(kind).stream()
-                        .filter(each -> (kind.equals(Indexes.TOTALS) || each.run().first() >= catalog.firstHeight())
-                                && each.run().last() <= highest)
+                        .filter(each ->
+                                (kind.equals(Indexes.TOTALS) || each.run().first() >= catalog.firstHeight())
+                                        && each.run().last() <= highest)
                         .toList()
                 : catalog.runs(kind);
     }
@@ -150,13 +151,14 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
 
     /** The oldest runs of that level that follow each other. A merge across a gap would claim heights that it has nothing of. */
     private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level, Catalog catalog) {
-Set<Long> seams = kind.mergeRule() == MergeRule.REDUCED ? catalog.seams() : Set.of();
+        Set<Long> seams = kind.mergeRule() == MergeRule.REDUCED ? catalog.seams() : Set.of();
         int gapless = 0;
         int alike = 0;
         for (int end = 1; end <= runs.size(); end++) {
             SizedRun last = runs.get(end - 1);
-            boolean follows =
-                    end > 1 && runs.get(end - 2).run().last() + 1 == last.run().first() && !seams.contains(last.run().first());
+            boolean follows = end > 1
+                    && runs.get(end - 2).run().last() + 1 == last.run().first()
+                    && !seams.contains(last.run().first());
             gapless = follows ? gapless + 1 : 1;
             alike = last.level() == level ? Math.min(alike + 1, gapless) : 0;
             if (alike == inputCount(kind)) {

@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.index.Indexes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.index.CountIndex;
 import tipfleet.storage.index.Index;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ReferenceCount;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
@@ -268,25 +268,29 @@ final class ChainSnapshot implements Snapshot {
 
     @Override
     public long highestWithMember() {
-long sealedTop = sealedTop();
-for (int place = 0, depth = depth(sealedTop); place < depth; place++) {
-if (newestFirst[place].hasMember()) { return newestFirst[place].info().height(); }
-}
-return sealedTop;
-}
+        long sealedTop = sealedTop();
+        for (int place = 0, depth = depth(sealedTop); place < depth; place++) {
+            if (newestFirst[place].hasMember()) {
+                return newestFirst[place].info().height();
+            }
+        }
+        return sealedTop;
+    }
 
-@Override
-public long historyLength(Address address, int level) {
-Index counts = Indexes.countsAt(level);
-CountIndex.Subtotal old = sealed.scans().count(counts, address, ScanRange.down(sealedTop(), bottom(), Integer.MAX_VALUE));
-if (!isFinal(old.highest())) {
-throw new HistoryUnavailableException("an owner has counted blocks that are not final here", null);
-}
-long count = old.count();
-for (int place = 0; counts.equals(Indexes.TOTALS) && place < depth(old.highest()); place++) {
-IndexedBlock block = newestFirst[place];
-count += block.hasMember() ? sealed.scans().events().of(block.info()).derivedMentions(address) : 0;
-}
+    @Override
+    public long historyLength(Address address, int level) {
+        Index counts = Indexes.countsAt(level);
+        CountIndex.Subtotal old =
+                sealed.scans().count(counts, address, ScanRange.down(sealedTop(), bottom(), Integer.MAX_VALUE));
+        if (!isFinal(old.highest())) {
+            throw new HistoryUnavailableException("an owner has counted blocks that are not final here", null);
+        }
+        long count = old.count();
+        for (int place = 0; counts.equals(Indexes.TOTALS) && place < depth(old.highest()); place++) {
+            IndexedBlock block = newestFirst[place];
+            count +=
+                    block.hasMember() ? sealed.scans().events().of(block.info()).derivedMentions(address) : 0;
+        }
         Key key = Key.of(address);
         for (var places = historyFilters.candidates(key, 0, depth(old.highest())); places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
@@ -336,13 +340,15 @@ count += block.hasMember() ? sealed.scans().events().of(block.info()).derivedMen
     }
 
     /** Whether this chain is final up to that height by now. A tip is pinned before the blocks that it makes final have settled. */
-private boolean isFinal(long height) {
-if (height <= finalHeight) { return true; }
-BlockInfo last = keeper.window().lastFinal();
-return last != null && height <= last.height() && last.equals(info(last.height()));
-}
+    private boolean isFinal(long height) {
+        if (height <= finalHeight) {
+            return true;
+        }
+        BlockInfo last = keeper.window().lastFinal();
+        return last != null && height <= last.height() && last.equals(info(last.height()));
+    }
 
-/** The lowest height that a read takes from the runs. */
+    /** The lowest height that a read takes from the runs. */
     private long bottom() {
         if (past != null && sealed.catalog().lowestHeight() > past.firstHeight()) {
             throw new HistoryUnavailableException("this replica has yet to read the catalog of an import", null);

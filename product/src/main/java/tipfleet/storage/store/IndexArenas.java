@@ -30,7 +30,8 @@ final class IndexArenas implements AutoCloseable {
     @SuppressWarnings("MustBeClosedChecker") // The arena outlives the call, until its block is retired.
     IndexedBlock load(BlockFile file) throws IOException {
         boolean hasMember = !file.ethereum().isEmpty();
-if (!offHeap) { return new IndexedBlock(file, file.loadIndex(), hasMember, new ReferenceCount(), () -> {});
+        if (!offHeap) {
+            return new IndexedBlock(file, file.loadIndex(), hasMember, new ReferenceCount(), () -> {});
         }
         freeUnused();
         Arena arena = Arena.ofShared();

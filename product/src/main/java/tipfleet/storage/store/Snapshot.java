@@ -118,10 +118,12 @@ public interface Snapshot extends AutoCloseable {
     }
 
     /** No block of this chain above that height has an {@code ethereum} member. It reads nothing. */
-default long highestWithMember() { return header().height(); }
+    default long highestWithMember() {
+        return header().height();
+    }
 
-/** How many transactions the account's history has at that {@link FeatureLevel}. It throws as {@link #scan} does. */
-long historyLength(Address address, int level);
+    /** How many transactions the account's history has at that {@link FeatureLevel}. It throws as {@link #scan} does. */
+    long historyLength(Address address, int level);
 
     /** The transaction that an index has filed as that entry. The entry's own value may differ between replicas. */
     default StoredTransaction transactionOf(RunEntry entry) {

@@ -32,6 +32,7 @@ import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.Standby;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.SlowReads;
@@ -241,6 +242,32 @@ class OffloadTest {
 
         assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
         assertThat(allowed).singleElement().matches(time -> time.toMillis() < 1000);
+    }
+
+    @Test
+    void aCallWhoseReadsOfHistoryOutlastItsTimeIsToldToAskForLessInNoBlocksName() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            while (true) {
+                ReadMeter.charge(16 << 10);
+                SlowReads.timeLeft();
+                LockSupport.parkNanos(1_000_000);
+            }
+        };
+        Wire page = replica.connect().send(Wire.request("GET", "/v1/logs?address=" + BOB));
+        Wire search = replica.connect()
+                .send(Wire.post(
+                        "/rpc",
+                        RpcFixture.json(RpcFixture.request(
+                                        "eth_getLogs", "{'fromBlock':'0x7','toBlock':'0x9','address':'" + BOB + "'}"))
+                                .toString()));
+
+        List<Wire.Response> responses = List.of(page.read(), search.read());
+
+        assertThat(responses.getFirst().at("/error/code")).isEqualTo("too_slow");
+        assertThat(responses.getLast().at("/error/message"))
+                .startsWith("block range too large")
+                .endsWith("[0x7, 0x7]");
+        assertThat(responses).noneMatch(response -> response.headers().containsKey("Ledger-Block"));
     }
 
     @Test

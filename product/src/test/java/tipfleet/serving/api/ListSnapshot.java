@@ -169,6 +169,8 @@ public final class ListSnapshot implements Snapshot {
         return PlainScans.scan(newestFirst().toList().reversed(), index, key, range);
     }
 
-@Override
-public long historyLength(Address address, int level) { return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size(); }
+    @Override
+    public long historyLength(Address address, int level) {
+        return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size();
+    }
 }

@@ -86,6 +86,7 @@ class ListsTest {
 
         assertThat(replica.get("/v1/transactions").json().at("/data/items")).hasSize(3);
         assertNextNames("/v1/transactions", 2_499, 0);
+        assertNextNames("/v1/transactions?order=asc", 0, 2);
         assertThat(all("/v1/transactions?"))
                 .hasSize(6)
                 .isEqualTo(all("/v1/transactions?order=asc").reversed());

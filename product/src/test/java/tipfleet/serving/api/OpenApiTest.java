@@ -1,13 +1,5 @@
 package tipfleet.serving.api;
 
-import tipfleet.protocol.ledger.Amount;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Transaction;
-import tipfleet.protocol.ledger.Transfer;
-import tipfleet.serving.query.AssetsRead;
-import tipfleet.protocol.ledger.Address;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.A7;
@@ -21,12 +13,20 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.query.AssetsRead;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.Cursor;
 import tipfleet.serving.query.Cursor.ListName;
@@ -147,12 +147,16 @@ class OpenApiTest {
         }
 
         replica.gate.mode = Mode.CONFIRM;
-Transaction airdrop = A7.transactions().getFirst().withTransfers(IntStream.rangeClosed(0, AssetsRead.MOST_ASSETS).mapToObj(token -> new Transfer(new Address(1, 0, token), ALICE, ALICE, Amount.ZERO)).toList());
-replica.gate.moveTo(new Block(7, A7.hash(), A7.parent(), 0, List.of(airdrop), List.of(), Bytes.EMPTY));
-String assets = "/v1/accounts/" + ALICE + "/assets";
-api.check("GET", assets, replica.get(assets));
+        Transaction airdrop = A7.transactions()
+                .getFirst()
+                .withTransfers(IntStream.rangeClosed(0, AssetsRead.MOST_ASSETS)
+                        .mapToObj(token -> new Transfer(new Address(1, 0, token), ALICE, ALICE, Amount.ZERO))
+                        .toList());
+        replica.gate.moveTo(new Block(7, A7.hash(), A7.parent(), 0, List.of(airdrop), List.of(), Bytes.EMPTY));
+        String assets = "/v1/accounts/" + ALICE + "/assets";
+        api.check("GET", assets, replica.get(assets));
 
-assertThat(api.unseen("queries")).isEmpty();
+        assertThat(api.unseen("queries")).isEmpty();
         assertThat(api.unseen("monitoring")).isEmpty();
     }
 

@@ -1,6 +1,5 @@
 package tipfleet.serving.api;
 
-import tipfleet.runtime.os.ReadMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.ethereum.TransferRules;
 import tipfleet.storage.index.AssetIndex;
 import tipfleet.storage.index.Index;
@@ -42,8 +42,11 @@ public final class PlainScans {
                             Postings.encode(all, !block.ethereum().isEmpty(), 0)));
         }
         if (index.equals(Indexes.ASSETS)) {
-            ReadMeter.charge(block.transactions().stream().mapToLong(each -> each.transfers().size()).sum() * ReadMeter.ENTRY_BYTES);
-List<RunEntry> assets = new ArrayList<>();
+            ReadMeter.charge(block.transactions().stream()
+                            .mapToLong(each -> each.transfers().size())
+                            .sum()
+                    * ReadMeter.ENTRY_BYTES);
+            List<RunEntry> assets = new ArrayList<>();
             block.transactions()
                     .forEach(transaction -> AssetIndex.forEach(TransferRules.of(transaction), holding -> {
                         if (holding.account().equals(Address.of(key.array()))) {

@@ -7,11 +7,15 @@ import static tipfleet.serving.api.Sample.ALICE;
 import static tipfleet.serving.api.Sample.BOB;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.gateway.TestGateway;
@@ -35,6 +39,32 @@ class EtherscanTest {
                 .hasSize(2_500);
         assertThat(replica.get(LIST + "&sort=desc&page=1001&offset=2").json().findValuesAsString("transactionIndex"))
                 .containsExactly("499", "498");
+    }
+
+    @Test
+    void theNewestLogsAreNumberedInOneReadingOfTheirBlock() throws IOException {
+        AtomicInteger reads = new AtomicInteger();
+        replica.gate.moveTo(Sample.logged(7, 1, A7.parent(), new int[500])).duringRead = reads::incrementAndGet;
+
+        assertThat(replica.get("/api?module=logs&action=getLogs&fromBlock=7&sort=desc&address=" + BOB)
+                        .json()
+                        .findValuesAsString("logIndex"))
+                .hasSize(500)
+                .startsWith("0x1f3", "0x1f2")
+                .endsWith("0x0");
+        assertThat(reads).hasValueLessThan(250);
+    }
+
+    @Test
+    void theProxyGivesALargeBlockInParts() throws IOException {
+        replica.gate.moveTo(Sample.block(7, 1, A7.parent(), 10, 1 << 20));
+        URI uri = URI.create("http://127.0.0.1:" + replica.server.port()
+                + "/api?module=proxy&action=eth_getBlockByNumber&tag=0x7&boolean=true");
+
+        try (InputStream body = uri.toURL().openStream()) {
+            assertThat(Mappers.JSON.readTree(body).at("/result/transactions").size())
+                    .isEqualTo(10);
+        }
     }
 
     @Test

@@ -22,6 +22,7 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.query.ChainView;
@@ -58,6 +59,31 @@ class LogsTest {
 
         assertThat(logs.valueStream().map(log -> log.get("data").stringValue()).collect(Collectors.joining(" ")))
                 .isEqualTo(names);
+    }
+
+    @Test
+    void aPollFromAboveAMarkUpToItFindsNothing() {
+        rpc.mark(new Finality(101L, 100L));
+
+        assertThat(rpc.result("eth_getLogs", "{'fromBlock':'0x65','toBlock':'finalized'}"))
+                .hasToString("[]");
+        assertThat(rpc.result("eth_getLogs", "{'fromBlock':'0x66','toBlock':'safe'}"))
+                .hasToString("[]");
+    }
+
+    @Test
+    void theRangeThatAnErrorNamesEndsBeforeTheIndexWouldBeGivenUpForAScan() {
+        RpcFixture busy = new RpcFixture();
+        for (int block = 0; block < 11; block++) {
+            busy.add("{}", Collections.nCopies(1_000, withLogs(block, "{'address':'$A','topics':['$Y','$Y']}")));
+        }
+        String filter = expand("{'fromBlock':'earliest','address':'$A','topics':['$X','$Y']}");
+
+        assertThat(busy.addEmpty(2_000)
+                        .reply(RpcFixture.request("eth_getLogs", filter))
+                        .at("/error/message")
+                        .asString())
+                .endsWith("[0x64, 0x65]");
     }
 
     @Test

@@ -106,6 +106,8 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRea
         return PlainScans.scan(chain, index, key, range);
     }
 
-@Override
-public long historyLength(Address address, int level) { return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size(); }
+    @Override
+    public long historyLength(Address address, int level) {
+        return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size();
+    }
 }

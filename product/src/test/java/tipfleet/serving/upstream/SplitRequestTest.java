@@ -39,6 +39,7 @@ class SplitRequestTest {
 
     private final AtomicInteger calls = new AtomicInteger();
     private final FairBudget budget = new FairBudget(6 << 20);
+    private boolean smallValues;
 
     @AutoClose
     private final ScriptedServer server = new ScriptedServer((_, _) -> RESULT);
@@ -119,6 +120,30 @@ class SplitRequestTest {
         server.script = (method, _) -> method.equals("eth_call") ? JSON.valueToTree("0".repeat(3 << 20)) : RESULT;
 
         assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32003);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"invalid opcode: INVALID", "EVM error InvalidJump", "out of gas", "stack underflow (0 <=> 1)"})
+    void aTokenThatFailsHasReturnedNothing(String failure) throws InterruptedException {
+        smallValues = true;
+        server.script = (method, _) -> {
+            if (method.equals("eth_call")) {
+                throw new RpcError(-32000, failure);
+            }
+            return RESULT;
+        };
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).isEqualTo("0x");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"131072, 2050", "3000000, 2"})
+    void aTokensLongResultIsCut(int digits, int kept) throws InterruptedException {
+        smallValues = true;
+        server.script = (method, _) -> method.equals("eth_call") ? JSON.valueToTree("0x" + "0".repeat(digits)) : RESULT;
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).hasSize(kept);
     }
 
     /** The first call comes when the state is the next block's. The head moves then, or only after that many calls. */
@@ -253,7 +278,7 @@ class SplitRequestTest {
             return JSON.readTree(new SplitRequest(request)
                     .answer(
                             _ -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
-                            new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
+                            new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true, smallValues),
                             memory)
                     .body());
         }

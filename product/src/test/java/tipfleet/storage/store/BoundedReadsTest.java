@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,10 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.run.RunPolicy;
@@ -114,7 +109,15 @@ class BoundedReadsTest {
         }
         for (int i = 0; i < blocks; i++) {
             long height = fleet.chain.size();
-            StoreQueries.publish(fleet, BUSY, IntStream.range(0, payments).mapToObj(index -> IntStream.range(0, tokensEach).mapToObj(token -> new Transfer(new Address(height, index, token), BUSY, BUSY, Amount.ZERO)).toList()).toList());
+            StoreQueries.publish(
+                    fleet,
+                    BUSY,
+                    IntStream.range(0, payments)
+                            .mapToObj(index -> IntStream.range(0, tokensEach)
+                                    .mapToObj(token ->
+                                            new Transfer(new Address(height, index, token), BUSY, BUSY, Amount.ZERO))
+                                    .toList())
+                            .toList());
         }
     }
 

@@ -1,71 +1,85 @@
 package tipfleet.storage.store;
 
-import tipfleet.protocol.ledger.Address;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.Random;
-import tipfleet.protocol.shard.Shards;
-import tipfleet.protocol.chain.FeatureLevel;
-import org.junit.jupiter.api.io.TempDir;
-import tipfleet.protocol.ledger.Transfer;
-import tipfleet.protocol.ledger.Amount;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Transfer;
+import tipfleet.protocol.shard.Shards;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
 class CountsTest {
-private static final Address PAYER = new Address(9, 9, 9);
+    private static final Address PAYER = new Address(9, 9, 9);
 
-@TempDir
-Path folder;
+    @TempDir
+    Path folder;
 
-@AutoClose
-private StoreFleet fleet;
+    @AutoClose
+    private StoreFleet fleet;
 
-@BeforeEach
-void start() throws IOException {
-fleet = new StoreFleet(folder, 1, 1, 1L << 32);
-fleet.found(1);
-fleet.raiseLevel();
-}
+    @BeforeEach
+    void start() throws IOException {
+        fleet = new StoreFleet(folder, 1, 1, 1L << 32);
+        fleet.found(1);
+        fleet.raiseLevel();
+    }
 
-@Test
-void accountsThatShareAPointKeepTheirOwnCountsAndLists() throws IOException {
-Shards shards = Shards.ofFleet(fleet.fleet.toString());
-List<Address> twins = LongStream.range(0, 3).mapToObj(word -> new Address(word, Shards.mix(shards.salt(), word), 0)).toList();
-assertThat(twins.stream().map(shards::point).distinct()).hasSize(1);
-Random random = new Random(1);
-for (int block = 0; block < 20; block++) {
-pay(random.ints(12, 0, twins.size()).mapToObj(twins::get).toList());
-}
+    @Test
+    void accountsThatShareAPointKeepTheirOwnCountsAndLists() throws IOException {
+        Shards shards = Shards.ofFleet(fleet.fleet.toString());
+        List<Address> twins = LongStream.range(0, 3)
+                .mapToObj(word -> new Address(word, Shards.mix(shards.salt(), word), 0))
+                .toList();
+        assertThat(twins.stream().map(shards::point).distinct()).hasSize(1);
+        Random random = new Random(1);
+        for (int block = 0; block < 20; block++) {
+            pay(random.ints(12, 0, twins.size()).mapToObj(twins::get).toList());
+        }
 
-assertThat(fleet.catalog().salt()).isEqualTo(shards.salt());
-try (Snapshot snapshot = pinTip()) {
-ListLedger model = new ListLedger(fleet.chain);
-model.checksOfTotals(snapshot, twins).forEach(check -> Stores.waiting(check).run());
-model.checks(snapshot, List.of(), twins, List.of(), random).forEach(Runnable::run);
-}
-}
+        assertThat(fleet.catalog().salt()).isEqualTo(shards.salt());
+        try (Snapshot snapshot = pinTip()) {
+            ListLedger model = new ListLedger(fleet.chain);
+            model.checksOfTotals(snapshot, twins)
+                    .forEach(check -> Stores.waiting(check).run());
+            model.checks(snapshot, List.of(), twins, List.of(), random).forEach(Runnable::run);
+        }
+    }
 
-@Test
-void aTipIsCountedAfterSealingHasPassedWhatWasFinalAtItsPin() throws IOException {
-for (int block = 0; block < 4; block++) { pay(List.of(PAYER)); }
-try (Snapshot snapshot = pinTip()) {
-pay(List.of());
+    @Test
+    void aTipIsCountedAfterSealingHasPassedWhatWasFinalAtItsPin() throws IOException {
+        for (int block = 0; block < 4; block++) {
+            pay(List.of(PAYER));
+        }
+        try (Snapshot snapshot = pinTip()) {
+            pay(List.of());
 
-assertThat(fleet.catalog().topHeight()).isEqualTo(2);
-assertThat(snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED)).isEqualTo(4);
-}
-}
+            assertThat(fleet.catalog().topHeight()).isEqualTo(2);
+            assertThat(snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED)).isEqualTo(4);
+        }
+    }
 
-private Snapshot pinTip() { return fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash()); }
+    private Snapshot pinTip() {
+        return fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash());
+    }
 
-private void pay(List<Address> payees) throws IOException {
-int height = fleet.chain.size();
-StoreQueries.publish(fleet, PAYER, payees.stream().map(payee -> List.of(new Transfer(new Address(payee.w0(), 0, height % 7), PAYER, payee, Amount.ZERO))).toList());
-}
+    private void pay(List<Address> payees) throws IOException {
+        int height = fleet.chain.size();
+        StoreQueries.publish(
+                fleet,
+                PAYER,
+                payees.stream()
+                        .map(payee -> List.of(
+                                new Transfer(new Address(payee.w0(), 0, height % 7), PAYER, payee, Amount.ZERO)))
+                        .toList());
+    }
 }

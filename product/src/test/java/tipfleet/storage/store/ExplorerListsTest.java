@@ -1,8 +1,5 @@
 package tipfleet.storage.store;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.store.TokenLedger.ACCOUNTS;
@@ -16,7 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.rpc.JsonRpc;
@@ -134,23 +134,23 @@ class ExplorerListsTest {
     }
 
     @Test
-void countsOfTheLevelBeforeAreRefusedUntilTheyAreMadeAgainAndHistoriesAreNot() throws IOException {
-start(1).raiseLevel(FeatureLevel.ONE);
-grow(20);
-assertThat(catalog().runs(Indexes.COUNTS)).isNotEmpty();
-fleet.skippedTasks.add("backfill");
-fleet.raiseLevel();
-grow(7);
+    void countsOfTheLevelBeforeAreRefusedUntilTheyAreMadeAgainAndHistoriesAreNot() throws IOException {
+        start(1).raiseLevel(FeatureLevel.ONE);
+        grow(20);
+        assertThat(catalog().runs(Indexes.COUNTS)).isNotEmpty();
+        fleet.skippedTasks.add("backfill");
+        fleet.raiseLevel();
+        grow(7);
 
-assertThatThrownBy(() -> get(COUNT)).isInstanceOf(NotIndexedException.class);
-ACCOUNTS.forEach(this::assertHistory);
+        assertThatThrownBy(() -> get(COUNT)).isInstanceOf(NotIndexedException.class);
+        ACCOUNTS.forEach(this::assertHistory);
 
-fleet.skippedTasks.clear();
-fleet.rest();
-ACCOUNTS.forEach(this::assertCount);
-}
+        fleet.skippedTasks.clear();
+        fleet.rest();
+        ACCOUNTS.forEach(this::assertCount);
+    }
 
-private StoreFleet start(int replicas) throws IOException {
+    private StoreFleet start(int replicas) throws IOException {
         fleet = new StoreFleet(folder, 3, replicas, 1L << 32, new RunPolicy(3, 0, 2, 48 << 10, 2, 1));
         fleet.found(1);
         return fleet;
@@ -170,7 +170,8 @@ private StoreFleet start(int replicas) throws IOException {
         for (Address account : ACCOUNTS) {
             assertTransfers(account, null);
             assertTransfers(account, TOKENS.getFirst());
-            assertCount(account); assertHistory(account);
+            assertCount(account);
+            assertHistory(account);
             assertList(
                     "/v1/accounts/" + account + "/assets?",
                     transfers(account, null)
@@ -199,20 +200,31 @@ private StoreFleet start(int replicas) throws IOException {
         assertThat(get("/v1/accounts/" + account + "/transactions/count")
                         .get("count")
                         .longValue())
-                .isEqualTo(history(account).size()); }
+                .isEqualTo(history(account).size());
+    }
 
-private List<String> history(Address account) {
-Set<String> moved = transfers(account, null).map(each -> each.get("transactionHash").asString()).collect(Collectors.toSet());
-return ledger.blocks.stream().flatMap(block -> block.transactions().stream())
-.filter(each -> account.equals(each.from()) || account.equals(each.to()) || moved.contains(each.hash().toString()))
-.map(each -> each.hash().toString()).toList();
-}
+    private List<String> history(Address account) {
+        Set<String> moved = transfers(account, null)
+                .map(each -> each.get("transactionHash").asString())
+                .collect(Collectors.toSet());
+        return ledger.blocks.stream()
+                .flatMap(block -> block.transactions().stream())
+                .filter(each -> account.equals(each.from())
+                        || account.equals(each.to())
+                        || moved.contains(each.hash().toString()))
+                .map(each -> each.hash().toString())
+                .toList();
+    }
 
-private void assertHistory(Address account) {
-String target = "/v1/accounts/" + account + "/transactions?";
-assertThat(pages(target + "order=asc")).map(each -> each.get("hash").asString()).isEqualTo(history(account));
-assertThat(pages(target)).map(each -> each.get("hash").asString()).isEqualTo(history(account).reversed());
-}
+    private void assertHistory(Address account) {
+        String target = "/v1/accounts/" + account + "/transactions?";
+        assertThat(pages(target + "order=asc"))
+                .map(each -> each.get("hash").asString())
+                .isEqualTo(history(account));
+        assertThat(pages(target))
+                .map(each -> each.get("hash").asString())
+                .isEqualTo(history(account).reversed());
+    }
 
     private void assertRpcLogs() {
         List<Address> two = List.of(TOKENS.get(1), TOKENS.get(2));

@@ -1,7 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.index.Indexes;
-import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +29,7 @@ import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.ledger.Account;
@@ -46,6 +45,7 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.search.HistoryUnavailableException;
 
@@ -60,7 +60,7 @@ class ImportedPastTest {
     private Path folder;
 
     private StoreFleet fleet;
-private int level = FeatureLevel.SUPPORTED;
+    private int level = FeatureLevel.SUPPORTED;
 
     @AfterEach
     void close() {
@@ -166,26 +166,27 @@ private int level = FeatureLevel.SUPPORTED;
     }
 
     @Test
-void pastsThatRelease070ImportedAreCountedAgainAndMergedApart() throws IOException {
-level = FeatureLevel.ONE;
-start(7, 1, 5);
-ImportedPast upper = importBlocks(past.subList(45, past.size()));
-fleet.past = upper;
-fleet.round();
-fleet.past = importBlocks(past.subList(0, 45));
-fleet.grow(3);
-assertThat(fleet.catalog().runs(Indexes.TOTALS)).isEmpty();
+    void pastsThatRelease070ImportedAreCountedAgainAndMergedApart() throws IOException {
+        level = FeatureLevel.ONE;
+        start(7, 1, 5);
+        ImportedPast upper = importBlocks(past.subList(45, past.size()));
+        fleet.past = upper;
+        fleet.round();
+        fleet.past = importBlocks(past.subList(0, 45));
+        fleet.grow(3);
+        assertThat(fleet.catalog().runs(Indexes.TOTALS)).isEmpty();
 
-fleet.raiseLevel();
-fleet.rest();
+        fleet.raiseLevel();
+        fleet.rest();
 
-assertThat(refusals(null) + refusals(upper) + refusals(fleet.past)).isZero();
-assertThat(fleet.catalog().runs(Indexes.TOTALS)).hasSizeLessThan(past.size() / 2);
-}
+        assertThat(refusals(null) + refusals(upper) + refusals(fleet.past)).isZero();
+        assertThat(fleet.catalog().runs(Indexes.TOTALS)).hasSizeLessThan(past.size() / 2);
+    }
 
-private void start(int seed, int replicas, int blocks) throws IOException {
+    private void start(int seed, int replicas, int blocks) throws IOException {
         fleet = new StoreFleet(folder, seed, replicas, 1 << 30, Stores.FOLDING);
-        fleet.found(1); fleet.raiseLevel(level);
+        fleet.found(1);
+        fleet.raiseLevel(level);
         Stream.iterate(fleet.names.block(10, Sample.hash(3), 5), parent -> fleet.names.child(parent, 5))
                 .limit(OWN_FIRST - 10)
                 .forEach(past::add);
@@ -205,7 +206,8 @@ private void start(int seed, int replicas, int blocks) throws IOException {
         try (OutputStream out = Files.newOutputStream(scratch.resolve("blocks"))) {
             Parallel.forEach(blocks, 1, block -> out.write(BranchBody.frame(block)));
         }
-        try (BulkImport bulk = new BulkImport(fleet.bucket, fleet.fleet, fleet.policy.with(Indexes.STANDARD.at(level)), share, 2, scratch)) {
+        try (BulkImport bulk = new BulkImport(
+                fleet.bucket, fleet.fleet, fleet.policy.with(Indexes.STANDARD.at(level)), share, 2, scratch)) {
             return new PastImport(bulk).run(List.of(new InputFile(scratch.resolve("blocks"))), differences::add);
         }
     }

@@ -234,9 +234,12 @@ final class StoreFleet implements AutoCloseable {
     }
 
     /** A chain that has entries gets its log hash only when a store has worked it out. */
-    void raiseLevel() { raiseLevel(FeatureLevel.SUPPORTED); }
+    void raiseLevel() {
+        raiseLevel(FeatureLevel.SUPPORTED);
+    }
 
-void raiseLevel(int to) { level = to;
+    void raiseLevel(int to) {
+        level = to;
         isHashed |= log.isEmpty();
     }
 

@@ -1,22 +1,22 @@
 package tipfleet.storage.store;
 
-import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Transaction;
-import tipfleet.protocol.ledger.Transfer;
-import tipfleet.protocol.ledger.Amount;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.List;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.api.Route;
@@ -43,11 +43,30 @@ final class StoreQueries {
         }
     }
 
-/** Adds a block in which that sender has a transaction for each list of transfers. */
-static void publish(StoreFleet fleet, Address sender, List<List<Transfer>> transfers) throws IOException {
-long height = fleet.chain.size();
-List<Transaction> all = IntStream.range(0, transfers.size()).mapToObj(index -> new Transaction(new Hash(height, index, 1, 0), sender, sender, Amount.ZERO, Amount.ZERO, 0, true, Bytes.EMPTY, Bytes.EMPTY, transfers.get(index))).toList();
-fleet.repost(new Block(height, new Hash(height, 0, 2, 0), height == 0 ? Stores.ORIGIN : fleet.chain.getLast().hash(), height, all, List.of(), Bytes.EMPTY));
-fleet.grow(1);
-}
+    /** Adds a block in which that sender has a transaction for each list of transfers. */
+    static void publish(StoreFleet fleet, Address sender, List<List<Transfer>> transfers) throws IOException {
+        long height = fleet.chain.size();
+        List<Transaction> all = IntStream.range(0, transfers.size())
+                .mapToObj(index -> new Transaction(
+                        new Hash(height, index, 1, 0),
+                        sender,
+                        sender,
+                        Amount.ZERO,
+                        Amount.ZERO,
+                        0,
+                        true,
+                        Bytes.EMPTY,
+                        Bytes.EMPTY,
+                        transfers.get(index)))
+                .toList();
+        fleet.repost(new Block(
+                height,
+                new Hash(height, 0, 2, 0),
+                height == 0 ? Stores.ORIGIN : fleet.chain.getLast().hash(),
+                height,
+                all,
+                List.of(),
+                Bytes.EMPTY));
+        fleet.grow(1);
+    }
 }

@@ -1,0 +1,35 @@
+package tipfleet.serving.upstream;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the replies of contracts that anyone may have written, so that nothing one of them does spoils the others' batch. */
+final class SmallValues {
+    /** A value is in the first words. Some proxies pad it to 4 KiB. */
+    private static final int LONGEST_HEX = "0x".length() + 2 * 1024;
+
+    /** How nodes say that the contract's own code has failed, once all but the letters are gone. */
+    private static final Pattern CONTRACT_FAILED =
+            Pattern.compile("(?i)revert|opcode|instruction|jump|outofgas|outofbounds|outofoffset"
+                    + "|stack(under|over|limit)|gasuintoverflow|writeprotection|staticcall|calldepth|EVMerror");
+
+    private SmallValues() {}
+
+    /** The start of what the contract returned, or nothing if it failed. Null if the node did not run it. */
+    static @Nullable String of(JsonNode reply) {
+        if (!reply.hasNonNull("error")) {
+            String hex = reply.path("result").stringValue(null);
+            return hex == null ? null : hex.substring(0, Math.min(hex.length(), LONGEST_HEX));
+        }
+        JsonNode error = reply.path("error");
+        String words =
+                error.path("message").stringValue("") + error.path("data").stringValue("");
+        return error.path("code").intValue(0) == UpstreamNode.TOO_LARGE
+                        || CONTRACT_FAILED
+                                .matcher(words.replaceAll("[^A-Za-z]", ""))
+                                .find()
+                ? "0x"
+                : null;
+    }
+}
