@@ -1028,7 +1028,7 @@ components:
         commonAncestor: {$ref: '#/components/schemas/Ancestor'}
         tooOld: {type: boolean, description: The abandoned branch is not known as far down as the chain.}
     Ancestor:
-      description: The newest block that both branches have. Null only with tooOld.
+      description: The newest block that both branches have. Null with tooOld, or if block 0 was replaced.
       type: [object, 'null']
       required: [height, hash]
       properties:

@@ -8,6 +8,7 @@
 - [One request for a large account's assets froze each replica that was asked](assets-page-stops-the-loop.md)
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](buffered-pipe-holds-dead-branch.md)
 - [A WebSocket client that read steadily was dropped as silent](busy-websocket-dropped.md)
+- [The gateway's cache gave a reply that named no block in the tip's name](cache-names-unnamed-reply.md)
 - [ethers' poller threw at a shortening fork, and a send's fate can be unknown](client-failures.md)
 - [After a cold start of every node, refusals seemed to take over 2 s, and retried requests failed](cold-start-refuses-late.md)
 - [While the archive hung, a costly call waited 10 s for its refusal](costly-call-waits.md)
@@ -15,11 +16,13 @@
 - [A WebSocket's calls got no reply while its server was stopping](draining-websocket-drops-calls.md)
 - [An empty line after a body turned an idle connection into a 408](empty-line-brings-false-408.md)
 - [The manual overstated what ethers does on a WebSocket](ethers-socket-manual.md)
+- [Etherscan's getLogs ignored endblock](etherscan-logs-ignore-endblock.md)
 - [A gateway took an idle replica that is far away for an overloaded one](far-replica-seems-overloaded.md)
 - [A short page's cursor outlasted a fork that had removed the page's items](cursor-below-its-page.md)
 - [The feed ignored a misspelt parameter, so a block that was meant to be staged became the tip](feed-ignores-misspelt-parameters.md)
 - [A fork of the fleet's first block stalled subscriptions, and stopped streams with tooOld](first-block-fork-stalls-subscription.md)
 - [A fork closed a logs subscription with 1009 though no block was near the limit](fork-closes-logs-subscription.md)
+- [A gateway said that the served tip was ahead of the tip](gateway-calls-the-tip-ahead.md)
 - [The gateway refused a costly call whose replica died or stalled after its first second](gateway-drops-costly-call.md)
 - [One replica without the archive failed a quarter of old JSON-RPC calls at the gateway](gateway-keeps-replica-without-archive.md)
 - [With no fault, the gateway refused large pages that every replica would answer](gateway-refuses-large-pages.md)
@@ -30,6 +33,8 @@
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
 - [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
 - [A search that was too long for its time was called retryable](long-search-times-out-at-every-try.md)
+- [A request's inner calls had deadlines of their own, and other clients' names](inner-calls-start-afresh.md)
+- [After a restore, a gateway gave an older block than Ledger-After named](ledger-after-outlives-restore.md)
 - [In an overload, a call that changed queues was refused late](moved-call-is-refused-late.md)
 - [A hung disk could stop a whole replica, which then refused nothing](hung-disk-stops-replica.md)
 - [A silent upstream node stopped a WebSocket's subscriptions and other calls](hung-upstream-stops-websocket.md)
@@ -50,6 +55,7 @@
 - [One client with no credentials could take service from the rest](one-client-takes-service.md)
 - [Requests fail when most replicas are lost and return at once](overload-fails-requests.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
+- [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)
 - [On anvil, a pinned call sometimes answered from the next block, and named the tip](pinned-call-sees-next-block.md)
 - [A pinned call with a malformed blockHash was answered from another block](pinned-call-takes-any-block-hash.md)
@@ -65,6 +71,8 @@
 - [A WebSocket gave a dead branch's receipt with no warning](socket-hides-lost-ledger.md)
 - [Streams and subscriptions failed at heights with 19 digits](stream-fails-at-19-digit-height.md)
 - [A stream opened after a block that was not served yet called that block abandoned](stream-false-fork.md)
+- [After a partial return, a stream hid that finalized blocks were undone](stream-hides-undone-finality.md)
+- [Streams misnamed two kinds of fork](streams-misname-forks.md)
 - [A logs subscription never recovered from a deep fork of full-size blocks](subscription-stuck-after-deep-fork.md)
 - [Subscriptions within the documented limits exhausted the heap](subscriptions-exhaust-heap.md)
 - [Large answers were cut after status 200 when memory ran short](two-large-results-cut.md)

@@ -49,6 +49,11 @@ public interface TipGate {
         return FeatureLevel.SUPPORTED;
     }
 
+    /** That of the last poll by which requests were decided. */
+    default long generation() {
+        return 0;
+    }
+
     /** The newest that this replica has heard of. */
     default Chain chain() {
         return Chain.EMPTY;

@@ -40,6 +40,11 @@ public interface Backend {
         return false;
     }
 
+    /** The coordinator's generation, as of the last proof of the tip. Only a new one can take the tip back, as a restore does. */
+    default long generation() {
+        return 0;
+    }
+
     default LedgerStatus ledger() {
         return LedgerStatus.FOLLOWED;
     }

@@ -23,18 +23,22 @@ public record Call(
     /** No client's target has a space in it. */
     private static final String HAS_PASSED = "passed ";
 
-    public static Call hasPassed(BlockName block, InetAddress client) {
-        return new Call(
-                new Route.HasPassed(block), HAS_PASSED + block, "", Bytes.EMPTY, client, CallDeadline.fromNow());
+    public static Call hasPassed(BlockName block, InetAddress client, CallDeadline deadline) {
+        return new Call(new Route.HasPassed(block), HAS_PASSED + block, "", Bytes.EMPTY, client, deadline);
     }
 
     /** One whose time begins now. */
     public static Call rpc(byte[] body, InetAddress client) {
-        return rpc(body, "", client);
+        return rpc(body, "", client, CallDeadline.fromNow());
     }
 
-    static Call rpc(byte[] body, String position, InetAddress client) {
-        return new Call(SmallCall.route(body), "/rpc", position, Bytes.wrap(body), client, CallDeadline.fromNow());
+    private static Call rpc(byte[] body, String position, InetAddress client, CallDeadline deadline) {
+        return new Call(SmallCall.route(body), "/rpc", position, Bytes.wrap(body), client, deadline);
+    }
+
+    /** One that is made for this call, and so has its client and its deadline. */
+    public Call innerRpc(byte[] innerBody, String innerPosition) {
+        return rpc(innerBody, innerPosition, client, deadline);
     }
 
     /** What a whole request asks for. A gateway and its replica each find it in this way. */

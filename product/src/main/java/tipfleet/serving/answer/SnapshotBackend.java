@@ -49,6 +49,11 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
+    public long generation() {
+        return gate.generation();
+    }
+
+    @Override
     public LedgerStatus ledger() {
         return gate.ledger();
     }

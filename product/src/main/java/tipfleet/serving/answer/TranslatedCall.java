@@ -40,7 +40,7 @@ public final class TranslatedCall implements Recipient {
             case RpcStep.Done(Answer answer) -> client.answered(tip, answer);
             case RpcStep.Ask ask ->
                 backend.answer(
-                        Call.rpc(ask.body().array(), ask.position(), call.client()),
+                        call.innerRpc(ask.body().array(), ask.position()),
                         new TranslatedCall(backend, call, client, ask.then()));
         }
     }

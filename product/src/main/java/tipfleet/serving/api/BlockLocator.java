@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.query.BlockName;
@@ -35,21 +37,57 @@ public record BlockLocator(List<BlockName> newestFirst) {
      * The newest blocks of a branch that has left the chain.
      *
      * @param abandoned newest first
-     * @param parent that of the oldest; null if the fleet does not know it
+     * @param parent that of the oldest; null if the fleet does not know it, or that is block 0
      * @param goesOn whether the parent is off the chain too
      */
     public record Fork(List<BlockName> abandoned, @Nullable BlockName parent, boolean goesOn) {
-        /** Whether the blocks are not known to have lost: they descend from the tip, or may. */
-        boolean mayExtend(BlockHeader tip) {
-            return abandoned.getLast().height() > tip.height();
+        /** Whether the blocks are not known to have lost: they descend from the tip, or may, or are on their way to replace it. */
+        boolean isAhead(Admitted at) {
+            BlockName oldest = abandoned.getLast();
+            return oldest.height() > at.snapshot().header().height()
+                    || at.chain().get().headBranch().stream()
+                            .anyMatch(block -> block.hash().equals(oldest.hash()));
+        }
+
+        /** Whether the branches have no block in common, since the fleet has had two of height 0. */
+        boolean replacesAll(Admitted at) {
+            return abandoned.getLast().height() == 0 && BlockLocator.parent(abandoned.getLast(), at) != null;
         }
 
         /** Whether an operator's rewind has given up one of them although it was finalized. */
         public boolean undoesFinalized(Admitted at) {
-            return at.chain().get().rewinds().stream()
-                    .filter(rewind -> rewind.passedFinalized() != null)
-                    .anyMatch(
-                            rewind -> abandoned.stream().map(BlockName::hash).anyMatch(rewind.firstGivenUp()::equals));
+            return at.chain().get().rewinds().stream().anyMatch(rewind -> undoesFinalized(rewind, at));
+        }
+
+        /**
+         * The ledger may return to a part of what was given up. The rest then hangs from the chain at a height that was finalized:
+         *
+         * <pre>
+         * 20 - 21 ... 30 - 31' ...       21 was the first to be given up
+         *               \- 31 ... 50     50 was finalized
+         * </pre>
+         *
+         * A plain fork at such a height looks the same once the chain has forgotten it. Stopping its client is the safe mistake.
+         */
+        private boolean undoesFinalized(Rewound rewind, Admitted at) {
+            Long finalized = rewind.passedFinalized();
+            if (finalized == null) {
+                return false;
+            }
+            BlockName first = new BlockName(rewind.base().block().height() + 1, rewind.firstGivenUp());
+            BlockName oldest = abandoned.getLast();
+            return abandoned.contains(first)
+                    || (first.height() < oldest.height()
+                            && oldest.height() <= finalized
+                            && first.isOnChain(at.snapshot())
+                            && !wasLeftByPlainFork(oldest, at.chain().get()));
+        }
+
+        private static boolean wasLeftByPlainFork(BlockName block, Chain chain) {
+            return chain.find(block.hash()) != null
+                    || chain.recentSettled().stream()
+                            .anyMatch(entry ->
+                                    entry.block().hash().equals(block.hash()) && !chain.wasGivenUp(entry.sequence()));
         }
     }
 

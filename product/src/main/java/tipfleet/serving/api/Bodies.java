@@ -44,10 +44,10 @@ public final class Bodies {
         };
     }
 
-    public ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor) {
+    public ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor, boolean tooOld) {
         RestObjects.name(abandoned, beginData(tip).raw("{\"abandoned\":"));
         RestObjects.name(commonAncestor, json.raw(",\"commonAncestor\":"));
-        return json.raw(",\"tooOld\":" + (commonAncestor == null) + "}}").finish();
+        return json.raw(",\"tooOld\":" + tooOld + "}}").finish();
     }
 
     /** A true statement about the ledger at that tip, such as "not found". The message must need no escapes. */

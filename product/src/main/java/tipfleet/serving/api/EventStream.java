@@ -112,7 +112,7 @@ public final class EventStream {
             event("following", null, bodies.header(tip, tip));
         }
         BlockName known = undoFork(from, fork);
-        BlockName last = everyBlock ? blocksAfter(known) : tipAfter(from.told() == Told.NOTHING ? null : known);
+        BlockName last = everyBlock ? blocksAfter(known, fork) : tipAfter(from.told() == Told.NOTHING ? null : known);
         boolean behind = last.height() < tip.height();
         // A mark must never run ahead of the blocks that the client has.
         long safe = behind ? kept(from.safe(), known) : mark(Tag.SAFE, kept(from.safe(), known));
@@ -154,11 +154,14 @@ public final class EventStream {
         if (fork == null) {
             return locator.last();
         }
-        if (from.told() == Told.NOTHING && fork.mayExtend(tip)) {
+        if (from.told() == Told.NOTHING && fork.isAhead(at)) {
             // The client has its block from the ledger, and is ahead of the fleet.
             throw new RefusalException(Refusals.AHEAD_OF_TIP);
         }
-        event("fork", fork.parent(), bodies.fork(tip, locator.last(), fork.parent()));
+        event(
+                "fork",
+                fork.parent(),
+                bodies.fork(tip, locator.last(), fork.parent(), fork.parent() == null && !fork.replacesAll(at)));
         return fork.parent();
     }
 
@@ -171,8 +174,8 @@ public final class EventStream {
     }
 
     /** Sends the blocks above that one, or just the tip if there is none to go on from. Returns the last. */
-    private BlockName blocksAfter(@Nullable BlockName known) {
-        long below = known == null ? tip.height() - 1 : known.height();
+    private BlockName blocksAfter(@Nullable BlockName known, BlockLocator.@Nullable Fork fork) {
+        long below = known != null ? known.height() : fork != null && fork.replacesAll(at) ? -1 : tip.height() - 1;
         BlockName last = known;
         for (BlockHeader block : at.newView().headersAbove(below, MOST_BLOCKS_A_TURN)) {
             last = BlockName.of(block);

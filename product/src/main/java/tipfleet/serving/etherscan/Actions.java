@@ -54,9 +54,7 @@ final class Actions {
             case "account token1155tx" -> tokens(form, TransferKind.ERC1155);
             case "logs getlogs" ->
                 new ActionRead<>(
-                        page(form, new NumberedPage.Events<>(logs(form), null), "fromBlock", "toBlock", MOST_LOGS),
-                        ActionResults::logs,
-                        chain);
+                        page(form, new NumberedPage.Events<>(logs(form), null), MOST_LOGS), ActionResults::logs, chain);
             case "block getblocknobytime" ->
                 new ActionRead<>(
                         new BlockAtTimeRead(
@@ -116,12 +114,11 @@ final class Actions {
         if (form.has("from") || form.has("to")) {
             throw new IllegalArgumentException("The filters from and to are not supported");
         }
-        return page(form, source, "startblock", "endblock", RESULT_WINDOW);
+        return page(form, source, RESULT_WINDOW);
     }
 
     /** Clients send 0 for a page or a size that they do not care about. */
-    private static <T> NumberedPage<T> page(
-            Form form, NumberedPage.Source<T> source, String from, String to, int longest) {
+    private static <T> NumberedPage<T> page(Form form, NumberedPage.Source<T> source, int longest) {
         long page = Math.max(1, form.number("page", 1));
         long size = form.number("offset", 0) == 0 ? longest : form.number("offset", 0);
         if (page > RESULT_WINDOW / size) {
@@ -130,8 +127,8 @@ final class Actions {
         }
         return new NumberedPage<>(
                 source,
-                form.block(from, Form.GENESIS),
-                form.block(to, Tag.LATEST),
+                form.block("startblock", "fromBlock", Form.GENESIS),
+                form.block("endblock", "toBlock", Tag.LATEST),
                 !form.isOther("sort", "asc", "desc"),
                 (page - 1) * size,
                 size);

@@ -84,6 +84,15 @@ final class Form {
                 .longValue();
     }
 
+    /** A block that goes by two names. */
+    BlockId block(String name, String otherName, BlockId byDefault) {
+        BlockId block = block(name, block(otherName, byDefault));
+        if (!block(otherName, block).equals(block)) {
+            throw new IllegalArgumentException(name + " and " + otherName + " differ; give only one");
+        }
+        return block;
+    }
+
     BlockId block(String name, BlockId byDefault) {
         return switch (text(name)) {
             case "" -> byDefault;

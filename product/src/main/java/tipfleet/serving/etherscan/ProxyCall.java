@@ -3,6 +3,7 @@ package tipfleet.serving.etherscan;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -19,6 +20,9 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
     private static final List<String> CALL_FIELDS =
             List.of("from", "to", "data", "value", "gas", "gasPrice", "maxFeePerGas", "maxPriorityFeePerGas");
 
+    /** Nothing in it needs an escape, which would make the call up to six times as large as its form. */
+    private static final Pattern WORD = Pattern.compile("\\w*");
+
     static ProxyCall parse(Form form) {
         String method = form.text("action");
         ObjectNode call = JsonMapper.shared()
@@ -27,18 +31,18 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
                 .put("id", form.number("id", 1))
                 .put("method", method);
         ArrayNode params = call.putArray("params");
-        String tag = form.has("tag") ? form.text("tag") : "latest";
+        String tag = form.has("tag") ? word(form, "tag") : "latest";
         switch (method) {
             case "eth_blockNumber", "eth_gasPrice" -> {}
             case "eth_getBlockByNumber" -> params.add(tag).add(form.isOther("boolean", "false", "true"));
             case "eth_getBlockTransactionCountByNumber" -> params.add(tag);
-            case "eth_getTransactionByBlockNumberAndIndex" -> params.add(tag).add(form.text("index"));
-            case "eth_getTransactionByHash", "eth_getTransactionReceipt" -> params.add(form.text("txhash"));
+            case "eth_getTransactionByBlockNumberAndIndex" -> params.add(tag).add(word(form, "index"));
+            case "eth_getTransactionByHash", "eth_getTransactionReceipt" -> params.add(word(form, "txhash"));
             case "eth_getTransactionCount", "eth_getCode" ->
-                params.add(form.text("address")).add(tag);
+                params.add(word(form, "address")).add(tag);
             case "eth_getStorageAt" ->
-                params.add(form.text("address")).add(form.text("position")).add(tag);
-            case "eth_sendRawTransaction" -> params.add(form.text("hex"));
+                params.add(word(form, "address")).add(word(form, "position")).add(tag);
+            case "eth_sendRawTransaction" -> params.add(word(form, "hex"));
             case "eth_call" -> params.add(message(form)).add(tag);
             case "eth_estimateGas" -> params.add(message(form));
             default -> throw new IllegalArgumentException(Actions.UNKNOWN);
@@ -46,9 +50,16 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
         return new ProxyCall(Bytes.wrap(JsonMapper.shared().writeValueAsBytes(call)), form.chainId());
     }
 
+    private static String word(Form form, String name) {
+        if (!WORD.matcher(form.text(name)).matches()) {
+            throw new IllegalArgumentException("Invalid " + name + ": expected hex digits or a tag");
+        }
+        return form.text(name);
+    }
+
     private static ObjectNode message(Form form) {
         ObjectNode message = JsonMapper.shared().createObjectNode();
-        CALL_FIELDS.stream().filter(form::has).forEach(name -> message.put(name, form.text(name)));
+        CALL_FIELDS.stream().filter(form::has).forEach(name -> message.put(name, word(form, name)));
         return message;
     }
 

@@ -80,6 +80,11 @@ public final class Forwarder implements Backend {
     }
 
     @Override
+    public long generation() {
+        return proofs.generation();
+    }
+
+    @Override
     public LedgerStatus ledger() {
         return pool.ledger();
     }

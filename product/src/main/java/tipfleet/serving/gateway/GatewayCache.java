@@ -53,7 +53,7 @@ final class GatewayCache {
     }
 
     /**
-     * An answer depends only on its block (P1), so it may be kept whether or not that block is still the tip.
+     * An answer that names its block depends only on that (P1), so it may be kept whether or not that block is still the tip.
      *
      * @param askedLevel what {@link #level} was when the call began
      */

@@ -68,8 +68,9 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     private @Nullable TipId tip;
     private boolean proved;
-    private @Nullable Answer answer;
-    private boolean namesTip;
+    /** Tells the recipient what holds at the present {@link #tip}, which may be a refusal. It waits for the proof. */
+    private @Nullable Runnable outcome;
+
     private @Nullable Refused lastRefusal;
     private boolean ended;
 
@@ -110,8 +111,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         if (!found.equals(tip)) {
             rename(found);
         }
-        if (answer != null) {
-            deliver(answer);
+        if (outcome != null) {
+            conclude(outcome);
         } else if (!isRunning()) {
             advance(forwarder.nowNanos(), false);
         }
@@ -167,7 +168,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
 
     /** Does whatever is due by now. A replica that has refused is asked again only if {@code mayRepeat}. */
     private void advance(long nowNanos, boolean mayRepeat) {
-        if (ended || answer != null || tip == null) {
+        if (ended || outcome != null || tip == null) {
             return;
         }
         if (!recipient.isWaiting()) {
@@ -300,7 +301,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     }
 
     private boolean needsAttempt(long nowNanos) {
-        return !ended && answer == null && !hasHope(nowNanos);
+        return !ended && outcome == null && !hasHope(nowNanos);
     }
 
     private boolean hasHope(long nowNanos) {
@@ -338,7 +339,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         attempts.forEach(Attempt::cancel);
         attempts.clear();
         tip = newTip;
-        answer = null;
+        outcome = null;
         lastRefusal = null;
     }
 
@@ -356,10 +357,12 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");
     }
 
-    private void deliver(Answer proven) {
-        if (!ended) {
+    private void conclude(Runnable tell) {
+        attempts.forEach(Attempt::cancel);
+        outcome = tell;
+        if (proved && !ended) {
             end();
-            recipient.answered(namesTip ? TipName.of(Objects.requireNonNull(tip)) : null, proven);
+            tell.run();
         }
     }
 
@@ -457,13 +460,11 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             over = true;
             forwarder.budget.earn(1);
             forwarder.hedging.answered(forwarder.nowNanos() - sentNanos);
-            attempts.forEach(Attempt::cancel);
-            forwarder.cache.offer(Objects.requireNonNull(tip), level, call, given);
-            answer = given;
-            namesTip = named;
-            if (proved) {
-                deliver(given);
+            TipId asked = Objects.requireNonNull(tip);
+            if (named) {
+                forwarder.cache.offer(asked, level, call, given);
             }
+            conclude(() -> recipient.answered(named ? TipName.of(asked) : null, given));
         }
 
         @Override
@@ -475,8 +476,11 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             over = true;
             lastRefusal = refused;
             // No other replica would do better.
-            if (refused.equals(Refusals.GATEWAY_FULL) || refused.code().equals(Refusals.AHEAD_OF_TIP.code())) {
+            if (refused.equals(Refusals.GATEWAY_FULL)) {
                 refuse(refused);
+                return;
+            } else if (refused.code().equals(Refusals.AHEAD_OF_TIP.code())) {
+                conclude(() -> recipient.refused(refused));
                 return;
             }
             long nowNanos = forwarder.nowNanos();

@@ -31,6 +31,7 @@ public final class ProofQueue {
     private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
 
     private volatile boolean hasWaiters;
+    private long generation;
 
     ProofQueue(TipProofs polls, EventLoop loop) {
         this.polls = polls;
@@ -58,12 +59,18 @@ public final class ProofQueue {
         return tip != null && tip.exists() ? tip : null;
     }
 
+    /** That of the last proof which a waiter was given. */
+    long generation() {
+        return generation;
+    }
+
     private void decide() {
         PollResult result = polls.latest();
         TipId tip = result.tip();
         while (!queue.isEmpty() && result.covers(queue.element().ticket())) {
             Waiter waiter = queue.remove().waiter();
             if (tip != null && tip.exists()) {
+                generation = tip.generation();
                 waiter.proved(tip);
             } else {
                 waiter.unproved(tip == null ? UNREACHABLE : tip.isRewinding() ? REWINDING : NO_TIP);

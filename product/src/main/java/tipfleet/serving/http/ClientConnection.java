@@ -377,28 +377,33 @@ final class ClientConnection {
             case Route.Gated _ when refusesAsLost(request) -> pending.refused(Refusals.LEDGER_LOST);
             case Route.Rpc _, Route.Translated _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
             case Route.Gated route -> {
+                Call call = new Call(
+                        route,
+                        request.target(),
+                        position(request),
+                        request.body(),
+                        pending.client(),
+                        pending.deadline());
                 BlockName after = request.after();
                 if (after == null || open != null) {
-                    call(route, pending);
+                    answer(call, pending);
                 } else {
-                    dispatcher.ledgerAfter.await(after, client, () -> call(route, pending), pending::refused);
+                    dispatcher.ledgerAfter.answer(
+                            after, call.client(), call.deadline(), to -> answer(call, to), pending);
                 }
             }
         }
         return true;
     }
 
-    private void call(Route.Gated route, PendingRequest pending) {
-        ParsedRequest request = pending.request;
-        if (!pending.isWaiting()) {
+    private void answer(Call call, Recipient recipient) {
+        if (!recipient.isWaiting()) {
             return;
         }
-        Call call = new Call(
-                route, request.target(), position(request), request.body(), pending.client(), pending.deadline());
-        if (route instanceof Route.Stream stream) {
-            dispatcher.streams.answer(stream, call, pending);
+        if (call.route() instanceof Route.Stream stream) {
+            dispatcher.streams.answer(stream, call, recipient);
         } else {
-            TranslatedCall.answer(dispatcher.backend, call, pending);
+            TranslatedCall.answer(dispatcher.backend, call, recipient);
         }
     }
 

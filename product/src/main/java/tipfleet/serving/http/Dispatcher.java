@@ -23,7 +23,12 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.query.BlockName;
 
@@ -106,16 +111,33 @@ final class Dispatcher {
 
     /** Gives the socket to the protocol that the request names. */
     void upgrade(ClientConnection connection, Channel channel, HttpRequest request) {
+        String named = ((RequestHeaders) request.headers()).forwardedFor();
+        if (named != null && connection.isProxy) {
+            channel.attr(FairBudget.CLIENT).set(TrustedProxies.clientNamed(named));
+        }
         BlockName after = RequestHeaders.ledgerAfterOf(request);
         if (after == null || !connection.isIdle()) {
             handOver(connection, channel, request);
-        } else {
-            ledgerAfter.await(
-                    after,
-                    connection.client,
-                    () -> handOver(connection, channel, request),
-                    why -> connection.refuseUpgrade(new Route.HasPassed(after), why));
+            return;
         }
+        // An upgrade has no proof of the tip, without which a remembered verdict may be stale. This call gives it one.
+        Call proof = Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.fromNow());
+        ledgerAfter.answer(after, proof.client(), proof.deadline(), to -> backend.answer(proof, to), new Recipient() {
+            @Override
+            public boolean isWaiting() {
+                return true;
+            }
+
+            @Override
+            public void answered(@Nullable TipName tip, Answer answer) {
+                handOver(connection, channel, request);
+            }
+
+            @Override
+            public void refused(Refused why) {
+                connection.refuseUpgrade(proof.route(), why);
+            }
+        });
     }
 
     private void handOver(ClientConnection connection, Channel channel, HttpRequest request) {
@@ -139,10 +161,7 @@ final class Dispatcher {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         channel.pipeline().remove(SocketEvents.class);
         channel.pipeline().remove(RequestDecoder.class);
-        String named = ((RequestHeaders) request.headers()).forwardedFor();
-        if (named != null && connection.isProxy) {
-            channel.attr(FairBudget.CLIENT).set(TrustedProxies.clientNamed(named));
-        }
+
         protocol.take(channel, request, backend);
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
@@ -21,8 +23,8 @@ import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 
 /**
- * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. The tip never goes back (P2), so that need
- * be found out only once for each block, and the requests themselves are then answered like any other. One event loop owns it.
+ * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. Within a generation the tip never goes back (P2), so that need
+ * be found out only once for each block and generation, and the requests themselves are then answered like any other. One event loop owns it.
  */
 final class LedgerAfter {
     /** The message repeats the code, since JSON-RPC has only a number for that. */
@@ -33,13 +35,16 @@ final class LedgerAfter {
     private static final long LOOK_MILLIS = 10;
     private static final int MOST_REMEMBERED = 1024;
 
-    private record Waiter(long sinceNanos, Runnable passed, Consumer<Refused> refused) {}
+    private record Verdict(BlockName block, long generation) {}
+
+    /** Each client has its own, so that none is refused because another has used up its share. */
+    private record Question(BlockName block, InetAddress client) {}
 
     private final Backend backend;
     private final EventLoop loop;
-    private final SequencedSet<BlockName> passed = new LinkedHashSet<>();
-    private final SequencedMap<BlockName, Check> checks = new LinkedHashMap<>();
-    private long newestEpoch;
+    private final SequencedSet<Verdict> passed = new LinkedHashSet<>();
+    private final SequencedMap<Question, Check> checks = new LinkedHashMap<>();
+    private @Nullable TipName lastTip;
     private boolean lookScheduled;
 
     LedgerAfter(Backend backend, EventLoop loop) {
@@ -47,18 +52,14 @@ final class LedgerAfter {
         this.loop = loop;
     }
 
-    /** Calls one of the two back, perhaps at once. */
-    void await(BlockName block, InetAddress client, Runnable whenPassed, Consumer<Refused> whenRefused) {
-        if (passed.contains(block)) {
-            whenPassed.run();
-            return;
-        }
-        boolean isNew = !checks.containsKey(block);
-        Check check = checks.computeIfAbsent(block, _ -> new Check(block, client));
-        check.waiters.add(new Waiter(loop.ticker().nanoTime(), whenPassed, whenRefused));
-        if (isNew) {
-            check.ask();
-        }
+    /** Has {@code answerer} answer from that block or a newer one, or refuses. It may be asked more than once. */
+    void answer(
+            BlockName block,
+            InetAddress client,
+            CallDeadline deadline,
+            Consumer<Recipient> answerer,
+            Recipient recipient) {
+        new Request(new Question(block, client), deadline, answerer, recipient).begin();
     }
 
     /** One check watches for a new tip. The others are repeated only at one, so made-up blocks cost little more than other requests. */
@@ -67,7 +68,7 @@ final class LedgerAfter {
         List<Check> resting =
                 checks.values().stream().filter(check -> !check.asking).toList();
         for (Check check : resting) {
-            if (check.equals(resting.getFirst()) || check.epoch < newestEpoch) {
+            if (check.equals(resting.getFirst()) || !Objects.equals(check.tip, lastTip)) {
                 check.ask();
             } else {
                 check.rest();
@@ -75,23 +76,76 @@ final class LedgerAfter {
         }
     }
 
+    /** A verdict is used before the request's own proof has come, so the answer counts only if that proof is of the same generation. */
+    private final class Request implements Recipient {
+        final Question question;
+        final CallDeadline deadline;
+        final long sinceNanos = loop.ticker().nanoTime();
+        private final Consumer<Recipient> answerer;
+        private final Recipient recipient;
+        private long generation;
+
+        Request(Question question, CallDeadline deadline, Consumer<Recipient> answerer, Recipient recipient) {
+            this.question = question;
+            this.deadline = deadline;
+            this.answerer = answerer;
+            this.recipient = recipient;
+        }
+
+        void begin() {
+            if (passed.contains(new Verdict(question.block(), backend.generation()))) {
+                passedIn(backend.generation());
+                return;
+            }
+            Check check = checks.computeIfAbsent(question, Check::new);
+            check.requests.add(this);
+            if (check.requests.size() == 1) {
+                check.ask();
+            }
+        }
+
+        void passedIn(long checkedGeneration) {
+            generation = checkedGeneration;
+            answerer.accept(this);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return recipient.isWaiting();
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {
+            if (tip == null || generation == backend.generation()) {
+                recipient.answered(tip, answer);
+            } else {
+                begin();
+            }
+        }
+
+        @Override
+        public void refused(Refused why) {
+            recipient.refused(why);
+        }
+    }
+
     private final class Check implements Recipient {
-        private final BlockName block;
-        private final InetAddress client;
-        private final List<Waiter> waiters = new ArrayList<>();
+        private final Question question;
+        private final List<Request> requests = new ArrayList<>();
         private boolean asking;
+        private long generation;
 
-        /** That of the last tip which had not passed the block. */
-        private long epoch;
+        /** The last that had not passed the block. */
+        private @Nullable TipName tip;
 
-        Check(BlockName block, InetAddress client) {
-            this.block = block;
-            this.client = client;
+        Check(Question question) {
+            this.question = question;
         }
 
         void ask() {
             asking = true;
-            backend.answer(Call.hasPassed(block, client), this);
+            generation = backend.generation();
+            backend.answer(Call.hasPassed(question.block(), question.client(), requests.getFirst().deadline), this);
         }
 
         @Override
@@ -100,40 +154,40 @@ final class LedgerAfter {
         }
 
         @Override
-        public void answered(@Nullable TipName tip, Answer answer) {
+        public void answered(@Nullable TipName at, Answer answer) {
             asking = false;
-            epoch = tip == null ? epoch : tip.epoch();
-            newestEpoch = Math.max(newestEpoch, epoch);
+            tip = at;
+            lastTip = at;
             if (answer.status() != Status.OK) {
                 rest();
                 return;
             }
-            checks.remove(block);
-            if (passed.add(block) && passed.size() > MOST_REMEMBERED) {
+            checks.remove(question);
+            if (passed.add(new Verdict(question.block(), generation)) && passed.size() > MOST_REMEMBERED) {
                 passed.removeFirst();
             }
-            waiters.forEach(waiter -> waiter.passed().run());
+            requests.forEach(request -> request.passedIn(generation));
         }
 
         @Override
         public void refused(Refused why) {
-            checks.remove(block);
-            waiters.forEach(waiter -> waiter.refused().accept(why));
+            checks.remove(question);
+            requests.forEach(request -> request.refused(why));
         }
 
         void rest() {
             long nowNanos = loop.ticker().nanoTime();
-            List<Waiter> expired = waiters.stream()
-                    .takeWhile(waiter -> nowNanos - waiter.sinceNanos() >= PATIENCE_NANOS)
+            List<Request> expired = requests.stream()
+                    .takeWhile(request -> nowNanos - request.sinceNanos >= PATIENCE_NANOS)
                     .toList();
-            waiters.subList(0, expired.size()).clear();
-            if (waiters.isEmpty()) {
-                checks.remove(block);
+            requests.subList(0, expired.size()).clear();
+            if (requests.isEmpty()) {
+                checks.remove(question);
             } else if (!lookScheduled) {
                 lookScheduled = true;
                 loop.schedule(LedgerAfter.this::look, LOOK_MILLIS, TimeUnit.MILLISECONDS);
             }
-            expired.forEach(waiter -> waiter.refused().accept(AHEAD));
+            expired.forEach(request -> request.refused(AHEAD));
         }
     }
 }

@@ -1,10 +1,13 @@
 package tipfleet.serving.http;
 
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -60,6 +63,9 @@ public final class SharedTurns {
         /** It does not change once the call has been made. */
         final List<Member> members = new ArrayList<>();
 
+        private final Set<InetAddress> refusedClients = new HashSet<>();
+        private int payer;
+
         @Override
         public boolean isWaiting() {
             return members.stream().anyMatch(member -> member.recipient().isWaiting());
@@ -70,15 +76,22 @@ public final class SharedTurns {
             answerFrom(0, tip, answer.copy());
         }
 
-        /** The call took the first client's share. If that was used up, the others must not pay for it. */
+        /** The call took one client's share, which may be used up. So it is made again in each other's name, and then once more. */
         @Override
         public void refused(Refused refused) {
-            for (Member member : members) {
-                if (refused.code().equals(Refusals.OVERLOADED.code())) {
-                    backend.answer(member.call(), member.recipient());
-                } else {
-                    member.recipient().refused(refused);
+            if (refused.code().equals(Refusals.OVERLOADED.code())
+                    && payer < members.size()
+                    && System.nanoTime() - members.getFirst().call().deadline().cheapNanos() < 0) {
+                refusedClients.add(members.get(payer).call().client());
+                while (payer < members.size()
+                        && refusedClients.contains(members.get(payer).call().client())) {
+                    payer++;
                 }
+                Loops.offer(
+                        loop,
+                        () -> backend.answer(members.get(payer % members.size()).call(), this));
+            } else {
+                members.forEach(member -> member.recipient().refused(refused));
             }
         }
 

@@ -13,6 +13,8 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
@@ -54,6 +56,7 @@ final class Gate implements TipGate {
 
     private volatile View view = new View(ServingState.AT_START, FeatureLevel.BASE, List.of());
     private volatile Chain newest = Chain.EMPTY;
+    private volatile long generation;
     private long highestHeight = -1;
 
     Gate(BlockStore store, Confirmer confirmer) {
@@ -100,6 +103,11 @@ final class Gate implements TipGate {
     }
 
     @Override
+    public long generation() {
+        return generation;
+    }
+
+    @Override
     public Chain chain() {
         return newest;
     }
@@ -112,6 +120,14 @@ final class Gate implements TipGate {
 
     ServingState standing() {
         return view.standing();
+    }
+
+    /** Call it before any request is decided by that poll. */
+    void polled(PollResult result) {
+        TipId tip = result.tip();
+        if (tip != null) {
+            generation = tip.generation();
+        }
     }
 
     /** The chain remembers the tips from before this process started. */

@@ -21,6 +21,7 @@ import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.ServingState;
@@ -74,8 +75,7 @@ final class SessionHost {
         this.listener = listener;
         session = new ReplicaSession(id, hello, new SecureRandom().nextLong(), stored, new Effects());
         timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
-        direct = new DirectReads(
-                polls, loop, (result, callback) -> timer.run(now -> session.confirm(result, callback, now)));
+        direct = new DirectReads(polls, loop, this::decideByPoll);
         gate = new Gate(store, new Gate.Confirmer() {
             @Override
             public void confirm(Consumer<Confirmation> callback) {
@@ -119,6 +119,11 @@ final class SessionHost {
         if (!left.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
             LOG.info("{}: no leader has heard that this replica is leaving", id);
         }
+    }
+
+    private void decideByPoll(PollResult result, Consumer<Confirmation> callback) {
+        gate.polled(result);
+        timer.run(now -> session.confirm(result, callback, now));
     }
 
     private void submit(LongConsumer event) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
@@ -36,6 +37,12 @@ final class NodeCalls {
 
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;
+
+    /** EIP-1898's code for a block that the node lacks. Geth and its kin say so only in words. */
+    private static final int NOT_FOUND = -32001;
+
+    private static final Pattern LACKS_BLOCK =
+            Pattern.compile("(?i)(header|block)\\b.{0,80}not (be )?found|unknown block|missing trie node");
 
     private static final int REVERTED = 3;
     private static final int INTERNAL_ERROR = -32603;
@@ -106,9 +113,22 @@ final class NodeCalls {
         if (!hasState && tip.height() - block.height() < RECENT_BLOCKS) {
             throw noAnswer();
         }
-        // The block may have reached the node only after the call, so just an error from after the probe is the call's
-        // own.
-        return hasState ? runPinned(pinned) : outcome;
+        if (!hasState) {
+            return outcome;
+        }
+        // The block may have come only after the call. And behind a balancer, each call may meet another node.
+        CallOutcome again = runPinned(pinned);
+        if (lacksBlock(again.value())) {
+            throw noAnswer();
+        }
+        return again;
+    }
+
+    private static boolean lacksBlock(JsonNode errorOrResult) {
+        String message = errorOrResult.path("message").stringValue("");
+        return errorOrResult.isNull()
+                || errorOrResult.path("code").intValue(0) == NOT_FOUND
+                || (!message.contains("revert") && LACKS_BLOCK.matcher(message).find());
     }
 
     private CallOutcome runPinned(RpcCall call) throws InterruptedException {

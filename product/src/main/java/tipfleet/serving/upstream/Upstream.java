@@ -104,6 +104,11 @@ public final class Upstream implements AutoCloseable {
         }
 
         @Override
+        public long generation() {
+            return replicas.generation();
+        }
+
+        @Override
         public LedgerStatus ledger() {
             return replicas.ledger();
         }
@@ -132,7 +137,7 @@ public final class Upstream implements AutoCloseable {
                     return without;
                 }
                 Merged merged = request.answer(
-                        batch -> post(Call.rpc(batch, call.client()), recipient, memory),
+                        batch -> post(call.innerRpc(batch, ""), recipient, memory),
                         new NodeCalls(
                                 node,
                                 call.client(),

@@ -61,6 +61,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private static final Refused NO_ROOM_TO_SUBSCRIBE = new Refused(
             "overloaded", "this server has no room for that subscription; retry, or make its filter smaller");
+    private static final Refused NODE_IS_SILENT =
+            new Refused("upstream", "the upstream node has not answered this socket's earlier calls; retry");
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** For a client that is silent, and for a subscription that is refused again and again. */
@@ -87,10 +89,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final SocketWriter writer;
     private final Map<String, Subscription> subscriptions = new HashMap<>();
     private final Queue<Runnable> work = new ArrayDeque<>();
-    private final NodeLane nodeLane = new NodeLane();
+    private final NodeLane nodeLane;
 
     /** For look-ups of transactions, which most often the replicas answer, and which must not wait for sends. */
-    private final NodeLane poolLane = new NodeLane();
+    private final NodeLane poolLane;
 
     private int queuedMessages;
 
@@ -111,6 +113,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         this.memory = memory;
         client = FairBudget.clientOf(channel);
         time = new RunningTime(channel.eventLoop().ticker());
+        nodeLane = new NodeLane(time);
+        poolLane = new NodeLane(time);
         writer = new SocketWriter(channel, memory, client, time, naming);
         heardNanos = time.nowNanos();
         pingedNanos = heardNanos;
@@ -155,6 +159,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         } else if (endsAsLost()) {
             closeIfDrained();
         } else {
+            readIfRoom();
             subscriptions.values().forEach(Subscription::wake);
         }
         if (nowNanos - pingedNanos > PING_NANOS && !closing) {
@@ -193,8 +198,16 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void readIfRoom() {
-        boolean laneIsFull = (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > FULL_LANE_BYTES;
-        channel.config().setAutoRead(closing || (queuedMessages == 0 && !laneIsFull));
+        channel.config().setAutoRead(closing || (queuedMessages == 0 && !holdsBack(nodeLane) && !holdsBack(poolLane)));
+    }
+
+    /** A full lane makes the client wait while it moves. When it is stuck, it refuses, so that the replicas' calls are read. */
+    private boolean holdsBack(NodeLane lane) {
+        return isFull(lane) && !lane.isStuck();
+    }
+
+    private boolean isFull(NodeLane lane) {
+        return lane.hasWaiting() && messageBytes > FULL_LANE_BYTES;
     }
 
     private void releaseMessages(long weight) {
@@ -234,8 +247,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             return;
         }
         NodeLane lane = backend.mayWaitForNode(body) ? nodeLane : backend.mayAskPool(body) ? poolLane : null;
-        if (lane != null) {
-            lane.add(() -> callInLane(lane, body));
+        if (lane != null && isFull(lane) && lane.isStuck()) {
+            refuse(body, NODE_IS_SILENT, answered);
+        } else if (lane != null) {
+            lane.add(() -> callInLane(lane, body), () -> refuse(body, NODE_IS_SILENT, () -> leaveLane(lane, body)));
             done();
         } else {
             call(body, answered);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GenerationStart;
@@ -84,11 +85,21 @@ public final class ManualGate implements TipGate {
 
     /** Has the chain remember a rewind that gave up this finalized block and its descendants. */
     public void rewoundPast(Block finalized) {
-        Settled anyBase = new Settled(0, tip().block(), false);
-        Rewound rewound = new Rewound(anyBase, null, 1, finalized.hash(), finalized.height());
+        rewoundPast(finalized, finalized.height());
+    }
+
+    public void rewoundPast(Block first, long finalizedHeight) {
+        Settled base = new Settled(0, new BlockInfo(stored.get(first.parent()).header(), 0, first.parent()), false);
+        Rewound rewound = new Rewound(base, null, 1, first.hash(), finalizedHeight);
         ObjectNode chain = Mappers.JSON.valueToTree(Chain.EMPTY);
         chain.set("lineage", Mappers.JSON.valueToTree(List.of(new GenerationStart(1, 2, 1, 0, 1, rewound))));
         known = Mappers.JSON.treeToValue(chain, Chain.class);
+    }
+
+    /** Makes that block the chain's head, which is not served yet. */
+    public void awaits(Block head) {
+        known = Chain.EMPTY.apply(
+                new ChainEvent.BlockRegistered(new BlockInfo(head.header(), 0, head.hash()), Finality.NONE));
     }
 
     public Admitted pin() {

@@ -10,9 +10,11 @@ import static tipfleet.serving.api.Sample.B9;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.Finality;
@@ -119,6 +121,46 @@ class StreamTest {
         assertThat(openAt("/v1/stream?after=9:" + A9.hash()).event())
                 .as("another fork there")
                 .containsEntry("event", "fork");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"49,lost", "50,fork"})
+    void aReturnToPartOfABranchLeavesTheRestOfItsFinalizedBlocksUndone(int returnedTo, String event)
+            throws IOException {
+        Block[] old = Sample.longChain(1, 100);
+        BlockName left = BlockName.of(replica.gate.moveTo(old).header());
+        replica.gate.rewoundPast(old[2], 50);
+
+        List<Block> kept =
+                Stream.of(old).filter(block -> block.height() <= returnedTo).toList();
+        Block rival = Sample.block(returnedTo + 1, 2, kept.getLast().hash(), 0, 0);
+        moveTo(Stream.concat(kept.stream(), Stream.of(rival)).toArray(Block[]::new));
+
+        assertThat(openAt("/v1/stream?blocks=all&after=" + left).event()).containsEntry("event", event);
+    }
+
+    @Test
+    void aForkOfBlockZeroIsNotTooOldAndTheWholeNewBranchFollows() throws IOException {
+        moveTo(Sample.block(0, 1, Sample.hash(0), 0, 0));
+        Wire stream = openAt("/v1/stream?blocks=all");
+        stream.event();
+        Block first = Sample.block(0, 2, Sample.hash(0), 0, 0);
+
+        moveTo(first, Sample.block(1, 2, first.hash(), 0, 0));
+
+        assertThat(forkIn(stream.event()).get("data").toString()).contains("\"commonAncestor\":null,\"tooOld\":false");
+        assertThat(stream.event()).containsEntry("id", "0:" + first.hash());
+    }
+
+    @Test
+    void aRivalThatIsAboutToBeServedIsNotCalledAbandoned() throws IOException {
+        replica.gate.awaits(B9);
+
+        assertThat(replica.connect()
+                        .send(Wire.request("GET", "/v1/stream?after=9:" + B9.hash()))
+                        .readHead()
+                        .status())
+                .isEqualTo(503);
     }
 
     @Test

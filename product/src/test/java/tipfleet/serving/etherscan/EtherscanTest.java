@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
@@ -28,6 +29,16 @@ class EtherscanTest {
 
     @AutoClose
     private final TestServer replica = new TestServer();
+
+    @ParameterizedTest
+    @CsvSource({"fromBlock=7&endblock=8,false", "startblock=7&toBlock=9,true", "startblock=7&endblock=8,false"})
+    void logsTakeTheirRangeUnderEitherName(String range, boolean hasLogs) throws IOException {
+        replica.gate.moveTo(A7, A8, Sample.WITH_LOGS);
+
+        Wire.Response response = replica.get("/api?module=logs&action=getLogs&address=" + BOB + "&" + range);
+
+        assertThat(response.json().get("result").asArray().isEmpty()).isEqualTo(!hasLogs);
+    }
 
     @Test
     void aLongListIsReadInStepsUpToItsWindow() throws IOException {
@@ -121,6 +132,8 @@ class EtherscanTest {
                 "&action=balance&tag=pending",
                 "&module=logs&action=getLogs&topic0=0x1&topic1=0x2&topic0_1_opr=or",
                 "&module=proxy&action=debug_traceCall",
+                "&module=proxy&action=eth_call&data=%01",
+                "&endblock=8&toBlock=9",
                 "&module=block&action=getblocknobytime&timestamp=5"
             })
     void aMistakeCannotPassForAnEmptyList(String mistake) throws IOException {

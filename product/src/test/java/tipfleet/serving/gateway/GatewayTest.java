@@ -31,6 +31,7 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.api.Sample;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
@@ -162,6 +163,53 @@ class GatewayTest {
             client.get("/v1/tip");
             front.tip = () -> null;
             assertThat(client.get("/v1/tip").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void replyThatNamesNoBlockIsNotCached() throws IOException {
+        onlyFirst();
+        first.namesTip = false;
+
+        for (int i = 0; i <= CALLS_UNTIL_CACHED; i++) {
+            assertThat(front.send(get("/v1/tip")).headers()).doesNotContainKey("Ledger-Block");
+        }
+    }
+
+    @Test
+    void refusalThatRestsOnTheTipWaitsForItsProofToo() throws IOException {
+        onlyFirst();
+        first.mood = Mood.REFUSING;
+        first.refusal = Refusals.AHEAD_OF_TIP;
+        front.holdingPolls = true;
+        front.tip = () -> tip(2);
+        try (Wire client = new Wire(front.port()).send(CALL)) {
+            eventually().until(() -> first.calls.get() == 1);
+            // This returns once the replica's loop has sent the refusal.
+            first.answerKept();
+            first.mood = Mood.ANSWERING;
+            front.awaitReady(1);
+            front.holdingPolls = false;
+
+            assertThat(client.read().body()).isEqualTo("first 2 /rpc" + BODY);
+        }
+    }
+
+    @Test
+    void blockInLedgerAfterIsCheckedAgainInANewGeneration() throws IOException {
+        try (TestServer replica = new TestServer();
+                TestGateway gateway = TestGateway.inFrontOf(replica)) {
+            String request = Wire.request("GET", "/v1/tip", "Ledger-After: 9:" + Sample.A9.hash());
+            assertThat(gateway.send(request).status()).isEqualTo(200);
+
+            gateway.tip = () -> TipId.of(2, replica.gate.tip());
+            assertThat(gateway.send(request).status())
+                    .as("one that has the block")
+                    .isEqualTo(200);
+
+            replica.gate.moveTo(Sample.A7, Sample.A8);
+            gateway.tip = () -> TipId.of(3, replica.gate.tip());
+            assertThat(gateway.send(request).body()).contains("ahead_of_tip");
         }
     }
 

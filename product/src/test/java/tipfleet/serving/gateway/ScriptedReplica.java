@@ -66,6 +66,7 @@ final class ScriptedReplica implements AutoCloseable {
     final List<Kept> kept = new CopyOnWriteArrayList<>();
     final QueryServer server;
     volatile Mood mood = Mood.ANSWERING;
+    volatile boolean namesTip = true;
     volatile Refused refusal = Refusals.OVERLOADED;
 
     /** Whether a stream always has more to send, and much of it. */
@@ -173,8 +174,9 @@ final class ScriptedReplica implements AutoCloseable {
                                         : mood == Mood.SLOW ? 40_000 : 0);
         String event = "event: tip\ndata: " + name + (flooding ? " ".repeat(50_000) + "\n\n\n+here" : "\n\n\n=here");
         String body = call.route() instanceof Route.Stream ? event : padded;
-        Runnable answer = () ->
-                to.answered(new TipName(epoch, new BlockName(0, block)), new Answer(Status.OK, UTF_8.encode(body)));
+        Runnable answer = () -> to.answered(
+                namesTip ? new TipName(epoch, new BlockName(0, block)) : null,
+                new Answer(Status.OK, UTF_8.encode(body)));
         switch (mood == Mood.ERRATIC ? drawMood() : mood) {
             case ANSWERING -> answer.run();
             case SLOW -> {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
@@ -73,11 +75,27 @@ class LedgerAfterTest implements Backend {
     }
 
     private void await(long height) {
-        order.await(
+        order.answer(
                 name(height),
                 InetAddress.getLoopbackAddress(),
-                () -> outcomes.add("passed"),
-                why -> outcomes.add(why.code()));
+                CallDeadline.fromNow(),
+                _ -> outcomes.add("passed"),
+                new Recipient() {
+                    @Override
+                    public boolean isWaiting() {
+                        return true;
+                    }
+
+                    @Override
+                    public void answered(TipName named, Answer answer) {
+                        outcomes.add("answered");
+                    }
+
+                    @Override
+                    public void refused(Refused why) {
+                        outcomes.add(why.code());
+                    }
+                });
     }
 
     private void pass(int millis) {

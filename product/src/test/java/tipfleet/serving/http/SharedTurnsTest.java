@@ -27,6 +27,8 @@ class SharedTurnsTest implements Backend, Recipient {
     private final SharedTurns turns = new SharedTurns(this, loop.eventLoop());
     private final List<Recipient> calls = new ArrayList<>();
     private final List<String> heard = new ArrayList<>();
+    private final List<String> payers = new ArrayList<>();
+    private InetAddress client = InetAddress.getLoopbackAddress();
 
     @Test
     void streamsAtOnePositionMakeOneCallAndEachGetsTheWholeAnswer() {
@@ -64,13 +66,40 @@ class SharedTurnsTest implements Backend, Recipient {
         }
 
         assertThat(heard).containsExactly("no_replica", "no_replica");
-        assertThat(calls).containsExactly(this, this);
+        runLoop();
+        assertThat(calls).hasSize(1);
+        calls.getFirst().answered(null, new Answer(Status.OK, US_ASCII.encode("event")));
+        assertThat(heard).endsWith("event", "event");
+    }
+
+    @Test
+    void aTurnThatIsRefusedAsOverloadedIsAskedForOnceInEachClientsName() {
+        for (int i = 0; i < 450; i++) {
+            client = InetAddress.ofLiteral("192.0.2." + i / 150);
+            ask(false, "9");
+        }
+
+        for (runLoop(); !calls.isEmpty(); runLoop()) {
+            calls.removeFirst().refused(Refusals.FLEET_FULL);
+        }
+
+        assertThat(payers).containsExactly("192.0.2.0", "192.0.2.1", "192.0.2.2", "192.0.2.0");
+        assertThat(heard).isEqualTo(Collections.nCopies(450, "overloaded"));
     }
 
     private void ask(boolean everyBlock, String position) {
         var route = new Route.Stream(everyBlock, null);
-        var client = InetAddress.getLoopbackAddress();
-        turns.answer(route, new Call(route, "", position, Bytes.EMPTY, client, CallDeadline.fromNow()), this);
+
+        turns.answer(
+                route,
+                new Call(
+                        route,
+                        "",
+                        position,
+                        Bytes.EMPTY,
+                        client,
+                        CallDeadline.since(System.nanoTime() + TimeUnit.HOURS.toNanos(1))),
+                this);
     }
 
     private void runLoop() {
@@ -83,6 +112,7 @@ class SharedTurnsTest implements Backend, Recipient {
     @Override
     public void answer(Call call, Recipient recipient) {
         calls.add(recipient);
+        payers.add(call.client().getHostAddress());
     }
 
     @Override

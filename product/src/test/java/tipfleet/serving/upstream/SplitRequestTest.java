@@ -100,6 +100,30 @@ class SplitRequestTest {
         assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "-32001,no such thing,true",
+        "-32000,header for hash not found,true",
+        "-32000,out of gas,false",
+        "-32000,execution reverted: block not found,false"
+    })
+    void behindABalancerALaggingNodesErrorIsNotPassedOn(int code, String message, boolean lags)
+            throws InterruptedException {
+        server.script = (method, _) -> {
+            if (method.equals("eth_call")) {
+                throw new RpcError(code, message);
+            }
+            return RESULT;
+        };
+
+        if (lags) {
+            assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
+        } else {
+            assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue())
+                    .isEqualTo(message);
+        }
+    }
+
     @Test
     void aNullFromANodeThatLacksTheBlockIsNoAnswer() {
         server.script = (_, _) -> JSON.nullNode();

@@ -225,6 +225,29 @@ class SocketLimitsTest {
     }
 
     @Test
+    void aSilentNodeCostsASocketOneWaitAndKeepsNoCallFromTheReplicas() {
+        EmbeddedChannel socket = embedded();
+        String forNode = frame(TEXT, CALL.replace("blockNumber", "gasPrice"));
+        socket.writeInbound(buffer(forNode.repeat(300)));
+
+        pass(socket, 2);
+
+        assertThat(socket.config().isAutoRead()).isTrue();
+        socket.writeInbound(buffer(forNode + frame(TEXT, CALL)));
+        assertThat(refusals(socket)).as("the call that found the lane full").isEqualTo(1);
+        asked.get(1).answered(null, new Answer(Status.OK, UTF_8.encode("1")));
+
+        pass(socket, 8);
+        asked.getFirst().refused(new TipGate.Refused("upstream", "silent"));
+        socket.runPendingTasks();
+
+        assertThat(refusals(socket)).isEqualTo(301);
+        socket.writeInbound(buffer(forNode));
+        assertThat(asked).as("a later call tries the node again").hasSize(3);
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
     void lookUpsThatWaitForThePoolHoldUpNoOtherCall() {
         EmbeddedChannel socket = embedded();
         String lookUp = frame(TEXT, CALL.replace("blockNumber", "getTransactionByHash"));
@@ -281,6 +304,12 @@ class SocketLimitsTest {
         assertThat(closeCode(socket)).isEqualTo(1012);
         socket.close();
         stopping.join();
+    }
+
+    private static long refusals(EmbeddedChannel socket) {
+        return socket.outboundMessages().stream()
+                .filter(bytes -> ((ByteBuf) bytes).toString(ISO_8859_1).contains("-32005"))
+                .count();
     }
 
     private static void stopReading(EmbeddedChannel socket) {
