@@ -6,6 +6,7 @@
 
 - [One client's pages took old history from every other client](archive-turns-ignore-clients.md)
 - [One request for a large account's assets froze each replica that was asked](assets-page-stops-the-loop.md)
+- [The shipped balancer files refused a page that took over 2 s](balancers-cut-slow-pages.md)
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](buffered-pipe-holds-dead-branch.md)
 - [A WebSocket client that read steadily was dropped as silent](busy-websocket-dropped.md)
 - [The gateway's cache gave a reply that named no block in the tip's name](cache-names-unnamed-reply.md)
@@ -64,8 +65,10 @@
 - [A replica that refused every query was ready](ready-while-refusing.md)
 - [A large JSON-RPC result ended short, and cleanly, when a fork took its block](result-stops-short.md)
 - [A rising cursor could get 409 while its last item was on the chain](rising-cursor-dies-early.md)
+- [A rewind closed each replica's port, for 15 s with one slow reader](rewind-closes-the-port.md)
 - [With no room for large answers, a batch was told to retry after its transaction had been sent](sent-transaction-refused.md)
 - [A stop cut a WebSocket in mid-call](sigterm-cuts-websocket-call.md)
+- [A silent upstream node still stalled a busy WebSocket](silent-node-stalls-socket.md)
 - [A reader well within its time was dropped just before the end of a large answer](slow-reader-cut-at-end.md)
 - [Large mixed batches exhausted a gateway's heap while its upstream node stood still](slow-upstream-exhausts-heap.md)
 - [A WebSocket gave a dead branch's receipt with no warning](socket-hides-lost-ledger.md)

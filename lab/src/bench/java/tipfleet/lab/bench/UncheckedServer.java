@@ -14,6 +14,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.replica.QueryPort;
 import tipfleet.storage.archive.Archives;
@@ -37,7 +38,7 @@ record UncheckedServer(Admitted admitted) implements TipGate {
         TipGate gate = new UncheckedServer(new Admitted(new Tip(1, block, block.height()), snapshot));
         QueryPort.start(
                 "unchecked",
-                new Endpoint("127.0.0.1", Integer.parseInt(arguments[2])),
+                Listening.on(new Endpoint("127.0.0.1", Integer.parseInt(arguments[2]))),
                 QueryLimits.DEFAULT,
                 Network.loopback(Credentials.generate()),
                 QueryPort.source(gate, new PrometheusRegistry(), QueryLimits.DEFAULT, false),

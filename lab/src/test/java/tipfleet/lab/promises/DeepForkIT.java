@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.os.BackgroundLoop;
+import tipfleet.serving.http.Wire;
 import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
@@ -110,6 +113,30 @@ class DeepForkIT {
         fleet.restart(fleet.feed());
         publish(left.ancestor(20), shorter);
         assertRight(shorter);
+    }
+
+    @Test
+    void aReplicaListensThroughoutARewind() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        fleet.publishBranch(ledger, shared, 20);
+        Block taken = grow(shared, 21);
+        URI replica = fleet.url("replica-0");
+        List<IOException> failures = new CopyOnWriteArrayList<>();
+
+        try (BackgroundLoop _ = new BackgroundLoop("live", () -> {
+            try (Wire client = new Wire(replica.getPort())) {
+                client.get("/health/live");
+            } catch (IOException e) {
+                failures.add(e);
+            }
+            return Duration.ofMillis(1);
+        })) {
+            publish(shared, taken);
+            assertRight(taken);
+        }
+
+        assertThat(failures).doesNotHaveAnyElementsOfTypes(ConnectException.class);
     }
 
     @Test

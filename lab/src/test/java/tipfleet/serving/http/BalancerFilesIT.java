@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +51,17 @@ class BalancerFilesIT {
 
                 assertThat(send(port, Wire.post("/rpc", call))).isEqualTo(200);
                 assertThat(asked).hasValue(1);
+
+                replica.snapshot.duringRead = () -> {
+                    ReadMeter.charge(16 << 20);
+                    LockSupport.parkNanos(asked.incrementAndGet() == 2 ? TimeUnit.SECONDS.toNanos(3) : 0);
+                };
+                long beganNanos = System.nanoTime();
+                assertThat(send(port, Wire.request("GET", "/v1/accounts/" + Sample.BOB + "/transactions?limit=1000")))
+                        .isEqualTo(200);
+                assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+                        .as("a page, from its first attempt")
+                        .isGreaterThan(Duration.ofMillis(2900));
             }
         }
     }

@@ -6,6 +6,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -89,9 +91,29 @@ public final class Transport {
 
     /** Listens, and returns the listening channel. Must not be called on one of the loops. */
     public static Channel bind(EventLoopGroup loops, InetSocketAddress address, Consumer<Channel> accepted) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
+        ChannelFuture bound = server(loops, accepted)
                 .channel(EpollServerSocketChannel.class)
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw cannotListen(address, bound.cause());
+        }
+        return bound.channel();
+    }
+
+    /** Like {@link #bind}, on an open listener's socket. That stays open, with its backlog, until both are closed. */
+    public static Channel listenBeside(EventLoopGroup loops, Channel listener, Consumer<Channel> accepted) {
+        ChannelFactory<ServerChannel> copy = () -> new EpollServerSocketChannel(duplicate(listener));
+        return server(loops, accepted)
+                .channelFactory(copy)
+                .register()
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    private static ServerBootstrap server(EventLoopGroup loops, Consumer<Channel> accepted) {
+        return new ServerBootstrap()
+                .group(loops)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 // Left alone, epoll accepts one connection for each turn, and a loop with thousands of links turns
                 // slowly.
@@ -101,13 +123,7 @@ public final class Transport {
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(256))
                 .childOption(ChannelOption.TCP_NODELAY, true)
-                .childHandler(initializer(accepted))
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw cannotListen(address, bound.cause());
-        }
-        return bound.channel();
+                .childHandler(initializer(accepted));
     }
 
     /** Another channel on a listener's socket. It accepts only while its auto-read is on, which it is not at first. */

@@ -39,6 +39,11 @@ public interface TipGate {
     /** Whether a query would be answered now. */
     boolean ready();
 
+    /** Set once the store may be closed under the snapshots that were admitted. Nothing that is read from them then counts. */
+    default @Nullable Refused closedFor() {
+        return null;
+    }
+
     /** Whether the tip is on the ledger's branch. */
     default LedgerStatus ledger() {
         return LedgerStatus.FOLLOWED;

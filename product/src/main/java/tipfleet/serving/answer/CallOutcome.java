@@ -6,6 +6,7 @@ import tipfleet.protocol.chain.PassedBlocks;
 import tipfleet.runtime.os.CurrentClient;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
@@ -35,6 +36,15 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
                 throw new RefusalException(Refusals.TOO_SLOW);
             }
             return new CallOutcome(null, error);
+        } finally {
+            requireOpen(source.gate);
+        }
+    }
+
+    private static void requireOpen(TipGate gate) {
+        TipGate.Refused closedFor = gate.closedFor();
+        if (closedFor != null) {
+            throw new RefusalException(closedFor);
         }
     }
 

@@ -182,7 +182,7 @@ public final class SnapshotBackend implements Backend {
         List<Call> unfetched = starting.isEmpty() ? takeFromQueue() : List.of();
         Waiting next = starting.remove();
         try {
-            if (!unfetched.isEmpty()) {
+            if (!unfetched.isEmpty() && gate.closedFor() == null) {
                 answers.prefetch(unfetched, next.admitted());
             }
             if (queue.isTooLate(next, nowNanos)) {

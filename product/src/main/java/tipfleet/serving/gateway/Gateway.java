@@ -17,6 +17,7 @@ import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.rpc.JsonRpc;
@@ -61,7 +62,7 @@ public final class Gateway implements AutoCloseable {
         network.describeIn(registry);
         var metrics = new GatewayMetrics(registry, replicas, forwarders);
         server = new QueryServer(
-                settings.endpoint(),
+                Listening.on(settings.endpoint()),
                 settings.limits(),
                 new JsonRpc(),
                 new QueryMetrics(registry),

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +111,14 @@ final class Dispatcher {
 
     /** Gives the socket to the protocol that the request names. */
     void upgrade(ClientConnection connection, Channel channel, HttpRequest request) {
+        Refused retiredFor = port.retiredFor;
+        if (retiredFor != null && connection.isIdle() && protocolOf(request).endsWhenDrained()) {
+            connection.refuseUpgrade(Route.Rpc.UNPARSED, retiredFor);
+            return;
+        } else if (retiredFor != null) {
+            connection.drop("stopping");
+            return;
+        }
         String named = ((RequestHeaders) request.headers()).forwardedFor();
         if (named != null && connection.isProxy) {
             channel.attr(FairBudget.CLIENT).set(TrustedProxies.clientNamed(named));
@@ -140,6 +148,10 @@ final class Dispatcher {
         });
     }
 
+    private Upgrade protocolOf(HttpRequest request) {
+        return Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)));
+    }
+
     private void handOver(ClientConnection connection, Channel channel, HttpRequest request) {
         if (!connection.isIdle()) {
             connection.drop("pipelined_upgrade");
@@ -147,7 +159,7 @@ final class Dispatcher {
         }
         connection.forget();
         connections.remove(connection);
-        Upgrade protocol = Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)));
+        Upgrade protocol = protocolOf(request);
         upgraded.add(channel);
         if (protocol.endsWhenDrained()) {
             awaited.add(channel);
@@ -167,7 +179,9 @@ final class Dispatcher {
 
     /** Responds to a request that needs no tip. */
     void respond(PendingRequest pending, Route.Ungated route, boolean surplus) {
+        Refused retiredFor = port.retiredFor;
         switch (route) {
+            case Route.Metrics _ when retiredFor != null -> pending.refused(retiredFor);
             case Route.Metrics _ -> scrape(pending);
             case Route.Ready _ -> checkReady(pending, surplus);
             default -> pending.respond(0, out -> responses.fixed(out, pending, route));
@@ -178,7 +192,7 @@ final class Dispatcher {
         Consumer<@Nullable Refused> tell =
                 unready -> pending.respond(0, out -> responses.readiness(out, pending, unready));
         if (port.draining) {
-            tell.accept(Refusals.STOPPING);
+            tell.accept(Objects.requireNonNullElse(port.retiredFor, Refusals.STOPPING));
         } else if (backend.refusesAsLost()) {
             tell.accept(Refusals.LEDGER_LOST);
         } else if (surplus || (port.metrics.connections.get() >= port.limits.connections() && port.idle.size() == 0)) {
@@ -285,6 +299,13 @@ final class Dispatcher {
         long nowNanos = System.nanoTime();
         List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
         wakeStreams();
+    }
+
+    /** Closes the upgraded channels that a stop does not wait for. Any thread may call it. */
+    Future<?> closeLinks() {
+        return loop.submit(() -> List.copyOf(upgraded).stream()
+                .filter(channel -> !awaited.contains(channel))
+                .forEach(Channel::close));
     }
 
     boolean isStopping() {

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
@@ -38,6 +40,9 @@ final class PortState {
     volatile long lackedRoomNanos = Timing.LONG_AGO;
 
     volatile boolean draining;
+
+    /** Set once nothing stands behind the port any more. */
+    volatile @Nullable Refused retiredFor;
 
     PortState(QueryLimits limits, RpcHandler rpc, QueryMetrics metrics, List<Upgrade> upgrades) {
         this.limits = limits;

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -14,12 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.StreamSupport;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.ShortSlices;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
@@ -34,6 +36,9 @@ public final class QueryServer implements AutoCloseable {
     /** Time for a slow client to read a large answer. Those that read nothing are dropped by their time-out anyway. */
     private static final Duration STOP_GRACE = Duration.ofSeconds(15);
 
+    /** Time for a client that has just connected to send its request. */
+    private static final long LAST_REQUEST_MILLIS = 250;
+
     /** One read of tiny pipelined requests becomes at most some 900 queued ones. */
     private static final int READ_BYTES = 16 << 10;
 
@@ -43,7 +48,7 @@ public final class QueryServer implements AutoCloseable {
     private final Channel listener;
 
     /**
-     * Listens on the endpoint.
+     * Begins to listen.
      *
      * @param rpc only words refusals
      * @param backends is called once for each loop, before this returns
@@ -51,7 +56,7 @@ public final class QueryServer implements AutoCloseable {
      * @throws SetupException if the port cannot be bound
      */
     public QueryServer(
-            Endpoint endpoint,
+            Listening listening,
             QueryLimits limits,
             RpcHandler rpc,
             QueryMetrics metrics,
@@ -67,7 +72,7 @@ public final class QueryServer implements AutoCloseable {
             dispatchers.put(loop, new Dispatcher(port, backends.apply((EventLoop) loop), (EventLoop) loop, share));
         }
         try {
-            listener = Transport.bind(loops, new InetSocketAddress(endpoint.host(), endpoint.port()), this::accept);
+            listener = listening.start(loops, this::accept);
         } catch (SetupException e) {
             stopDispatchers();
             throw e;
@@ -93,6 +98,30 @@ public final class QueryServer implements AutoCloseable {
     public void drain() {
         port.draining = true;
         dispatchers.values().forEach(dispatcher -> dispatcher.execute(() -> dispatcher.tell(Upgrade.Event.DRAINING)));
+    }
+
+    /**
+     * Drains, refuses whatever comes, and ends the fleet's links, so that all behind the port can be closed. Answers that have been made still
+     * go out, and the port goes on listening until {@link #giveWay}.
+     */
+    public void retire(Refused why) {
+        port.retiredFor = why;
+        drain();
+        dispatchers.values().stream().map(Dispatcher::closeLinks).toList().forEach(Future::awaitUninterruptibly);
+    }
+
+    /** For the server that replaces a retired one. */
+    public Listening socket() {
+        return (loops, accepted) -> Transport.listenBeside(loops, listener, accepted);
+    }
+
+    /** Leaves the socket to that server, and closes like {@link #close}, but without waiting for slow readers. */
+    public void giveWay() {
+        listener.close().awaitUninterruptibly();
+        dispatchers.forEach((loop, dispatcher) -> {
+            var _ = loop.schedule(
+                    () -> dispatcher.stop(STOP_GRACE.toNanos()), LAST_REQUEST_MILLIS, TimeUnit.MILLISECONDS);
+        });
     }
 
     /** Drains, stops listening, finishes the requests that have arrived, and closes every connection. */

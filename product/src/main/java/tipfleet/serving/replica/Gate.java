@@ -56,6 +56,7 @@ final class Gate implements TipGate {
 
     private volatile View view = new View(ServingState.AT_START, FeatureLevel.BASE, List.of());
     private volatile Chain newest = Chain.EMPTY;
+    private volatile @Nullable Refused closedFor;
     private volatile long generation;
     private long highestHeight = -1;
 
@@ -67,8 +68,8 @@ final class Gate implements TipGate {
     @Override
     public void admit(Consumer<Admission> callback) {
         Refusal refusal = view.standing().refusalAt(MonotonicClock.nanos());
-        if (refusal != null) {
-            callback.accept(refused(refusal));
+        if (refusal != null || closedFor != null) {
+            callback.accept(admission(Objects.requireNonNullElse(refusal, Refusal.LEAVING)));
             return;
         }
         // Only a replica that has joined since the last choice lacks the tip that its own poll has proved.
@@ -90,6 +91,11 @@ final class Gate implements TipGate {
     @Override
     public boolean ready() {
         return view.standing().isReady(MonotonicClock.nanos());
+    }
+
+    @Override
+    public @Nullable Refused closedFor() {
+        return closedFor;
     }
 
     @Override
@@ -116,6 +122,13 @@ final class Gate implements TipGate {
     public void damaged(DamagedDataException cause) {
         // The store has already noted what to repair.
         LOG.debug("refused a query", cause);
+    }
+
+    /** Refuses every query from now on, those under way too, and returns that refusal. */
+    Refused close(Refusal reason) {
+        Refused why = refused(reason);
+        closedFor = why;
+        return why;
     }
 
     ServingState standing() {
@@ -178,6 +191,10 @@ final class Gate implements TipGate {
     }
 
     private Admission admission(Confirmation decision) {
+        Refused closed = closedFor;
+        if (closed != null) {
+            return closed;
+        }
         return switch (decision) {
             case Refusal reason -> refused(reason);
             case Confirmation.Confirmed(Tip tip) -> {

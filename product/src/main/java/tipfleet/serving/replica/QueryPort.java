@@ -4,11 +4,11 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Upgrade;
@@ -23,10 +23,10 @@ import tipfleet.storage.search.Findings;
 public final class QueryPort {
     private QueryPort() {}
 
-    /** Listens on the endpoint, or throws {@link SetupException}. */
+    /** Listens, or throws {@link SetupException}. */
     public static QueryServer start(
             String replicaId,
-            Endpoint endpoint,
+            Listening listening,
             QueryLimits limits,
             Network network,
             SnapshotSource source,
@@ -39,7 +39,7 @@ public final class QueryPort {
                 (loop, epoch, block, call, recipient) -> source.backendOf(loop).answerAt(epoch, block, call, recipient),
                 source.metrics);
         return new QueryServer(
-                endpoint,
+                listening,
                 limits.besideOpenFiles(),
                 source.rpc,
                 source.metrics,

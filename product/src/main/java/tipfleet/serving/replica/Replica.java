@@ -14,13 +14,13 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.Site;
@@ -39,6 +39,7 @@ import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.admission.ImportsFirst.Lack;
 import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
@@ -85,6 +86,7 @@ final class Replica implements AutoCloseable {
             Network network,
             Archive archive,
             ReplicaLoops loops,
+            Listening listening,
             StoreRewind rewind,
             FolderGuard.Restart restart,
             Resources parts)
@@ -145,7 +147,7 @@ final class Replica implements AutoCloseable {
         source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT, settings.serveLost());
         queries = QueryPort.start(
                 settings.id(),
-                new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
+                listening,
                 QueryLimits.DEFAULT.withIdleTimeout(settings.idleTimeout()),
                 network,
                 source,
@@ -170,12 +172,13 @@ final class Replica implements AutoCloseable {
             Network network,
             Archive archive,
             ReplicaLoops loops,
+            Listening listening,
             StoreRewind rewind,
             FolderGuard.Restart restart)
             throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, archive, loops, rewind, restart, parts);
+            return new Replica(settings, network, archive, loops, listening, rewind, restart, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -194,6 +197,19 @@ final class Replica implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Closes all but the query port, which refuses until another replica has taken it over. No client can delay it. */
+    QueryServer retire() {
+        Refusal reason = session.gate().chain().isCrossing() ? Refusal.REWINDING : Refusal.CATCHING_UP;
+        try (parts) {
+            standby.close();
+            queries.retire(session.gate().close(reason));
+            session.leave(LEAVE_PATIENCE);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        return queries;
     }
 
     private boolean isProved() {

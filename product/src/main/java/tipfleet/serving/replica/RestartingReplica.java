@@ -3,8 +3,11 @@ package tipfleet.serving.replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.http.Listening;
+import tipfleet.serving.http.QueryServer;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.store.StoreRewind;
 
@@ -27,7 +30,9 @@ public final class RestartingReplica implements AutoCloseable {
     public static RestartingReplica start(
             ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops) throws IOException {
         RestartingReplica replica = new RestartingReplica(settings, network, archive, loops);
-        replica.open(StoreRewind.NONE);
+        replica.open(
+                Listening.on(new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port())),
+                StoreRewind.NONE);
         return replica;
     }
 
@@ -39,21 +44,24 @@ public final class RestartingReplica implements AutoCloseable {
         }
     }
 
-    private synchronized void open(StoreRewind rewind) throws IOException {
+    private synchronized void open(Listening listening, StoreRewind rewind) throws IOException {
         running = Replica.start(
                 settings,
                 network,
                 archive,
                 loops,
+                listening,
                 rewind,
                 next -> Thread.ofPlatform().name("restart").start(Lifecycle.orCrash(() -> restart(next))));
     }
 
     private synchronized void restart(StoreRewind rewind) {
         if (running != null) {
-            close();
+            QueryServer port = running.retire();
+            running = null;
             try {
-                open(rewind);
+                open(port.socket(), rewind);
+                port.giveWay();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -43,6 +43,7 @@ public final class ManualGate implements TipGate {
     public final List<DamagedDataException> damage = new CopyOnWriteArrayList<>();
     public final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
     public volatile Mode mode = Mode.CONFIRM;
+    public volatile Refused closedFor;
 
     /** Every block that has been on the chain. */
     public final Map<Hash, Block> stored = new ConcurrentHashMap<>();
@@ -143,6 +144,11 @@ public final class ManualGate implements TipGate {
 
     public Tip tip() {
         return current.tip();
+    }
+
+    @Override
+    public Refused closedFor() {
+        return closedFor;
     }
 
     @Override

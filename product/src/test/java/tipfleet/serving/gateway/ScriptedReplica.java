@@ -30,6 +30,7 @@ import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Upgrade;
@@ -111,7 +112,7 @@ final class ScriptedReplica implements AutoCloseable {
             }
         };
         server = new QueryServer(
-                new Endpoint("127.0.0.1", 0),
+                Listening.on(new Endpoint("127.0.0.1", 0)),
                 TestServer.PATIENT,
                 new JsonRpc(),
                 metrics,

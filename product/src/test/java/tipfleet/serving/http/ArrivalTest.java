@@ -27,7 +27,7 @@ class ArrivalTest implements Backend {
     void theDeadlineOfAFirstRequestCountsTheTimeUntilItsConnectionWasAccepted() throws Exception {
         EventLoopGroup loop = Transport.eventLoops("stalled", 1);
         try (QueryServer server = new QueryServer(
-                        new Endpoint("127.0.0.1", 0),
+                        Listening.on(new Endpoint("127.0.0.1", 0)),
                         TestServer.PATIENT,
                         new JsonRpc(),
                         new QueryMetrics(new PrometheusRegistry()),

@@ -36,7 +36,7 @@ class InnerCallsTest implements Backend {
     void allHaveTheRequestsDeadlineAndTheClientThatItsProxyNames(String target, int count) throws IOException {
         EventLoopGroup loops = Transport.eventLoops("test", 1);
         try (QueryServer server = new QueryServer(
-                        new Endpoint("127.0.0.1", 0),
+                        Listening.on(new Endpoint("127.0.0.1", 0)),
                         new QueryLimits(
                                 10, 1000, 1 << 20, MINUTE, MINUTE, MINUTE, TrustedProxies.parse(List.of("127.0.0.1"))),
                         new JsonRpc(),

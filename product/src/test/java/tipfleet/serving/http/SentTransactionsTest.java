@@ -31,7 +31,7 @@ class SentTransactionsTest implements Backend {
 
     private final EventLoopGroup loops = Transport.eventLoops("test", 1);
     private final QueryServer server = new QueryServer(
-            new Endpoint("127.0.0.1", 0),
+            Listening.on(new Endpoint("127.0.0.1", 0)),
             TestServer.limits(9, 1 << 20, Duration.ofSeconds(60)),
             new JsonRpc(),
             new QueryMetrics(new PrometheusRegistry()),

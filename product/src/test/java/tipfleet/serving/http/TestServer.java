@@ -60,9 +60,16 @@ public final class TestServer implements AutoCloseable {
     }
 
     public TestServer(QueryLimits limits, RpcHandler rpc, boolean serveLost) {
+        this(Listening.on(new Endpoint("127.0.0.1", 0)), limits, rpc, serveLost);
+    }
+
+    TestServer(Listening listening) {
+        this(listening, PATIENT, new JsonRpc(), false);
+    }
+
+    private TestServer(Listening listening, QueryLimits limits, RpcHandler rpc, boolean serveLost) {
         source = new SnapshotSource(gate, rpc, new QueryMetrics(registry), limits.queueDelay(), serveLost);
-        server = QueryPort.start(
-                "test", new Endpoint("127.0.0.1", 0), limits, NETWORK, source, search -> Findings.none(search), loops);
+        server = QueryPort.start("test", listening, limits, NETWORK, source, search -> Findings.none(search), loops);
     }
 
     public static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {

@@ -30,6 +30,7 @@ import tipfleet.runtime.os.CurrentClient;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.replica.QueryPort;
@@ -225,7 +226,13 @@ class OwnerSearchesTest {
         SnapshotSource source =
                 QueryPort.source(new ManualGate(), new PrometheusRegistry(), QueryLimits.DEFAULT, false);
         QueryServer server = open.add(QueryPort.start(
-                id, new Endpoint("127.0.0.1", 0), QueryLimits.DEFAULT, network, source, history, loops()));
+                id,
+                Listening.on(new Endpoint("127.0.0.1", 0)),
+                QueryLimits.DEFAULT,
+                network,
+                source,
+                history,
+                loops()));
         endpoints.put(id, new Endpoint("127.0.0.1", server.port()));
         searches.replicasChanged(Map.copyOf(endpoints));
         return server;
