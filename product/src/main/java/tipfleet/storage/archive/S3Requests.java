@@ -35,6 +35,9 @@ final class S3Requests implements AutoCloseable {
     /** Sealing a segment takes up to 1,000 requests. With a third throttled, 1 in 60,000 then fails. */
     private static final int ATTEMPTS_WHILE_THROTTLED = 10;
 
+    /** Amazon's answer to a conditional write that has raced with another request. */
+    private static final int CONFLICT = 409;
+
     private static final int FIRST_PAUSE_MILLIS = 40;
     private static final int LONGEST_PAUSE_MILLIS = 640;
     private static final Duration HARMLESS_SKEW = Duration.ofMinutes(4);
@@ -86,6 +89,7 @@ final class S3Requests implements AutoCloseable {
                     ThreadLocalRandom.current().nextInt(Math.min(LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << attempt)));
             boolean passing = answer.status() == 500
                     || answer.status() == 503
+                    || answer.status() == CONFLICT
                     || isThrottled(answer)
                     || (answer.status() == 403 && correctsClock(answer));
             if (!passing

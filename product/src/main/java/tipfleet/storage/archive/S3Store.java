@@ -35,6 +35,7 @@ import tipfleet.storage.archive.S3Requests.Request;
 final class S3Store implements ObjectStore {
     private static final String CHECKSUM = "x-amz-checksum-crc32c";
     private static final Map<String, String> WITH_CHECKSUM = Map.of("x-amz-checksum-mode", "ENABLED");
+    private static final int OK = 200;
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -112,7 +113,10 @@ final class S3Store implements ObjectStore {
                 return Optional.empty();
             }
             String range = "bytes " + offset + "-" + (offset + answer.body().length - 1) + "/";
-            if (!answer.headers().get(HttpHeaderNames.CONTENT_RANGE, "").startsWith(range)) {
+            if (answer.status() == OK && offset == 0 && answer.body().length <= length) {
+                // HTTP lets a server give the whole object, which is all that was asked for.
+                requireIntact(answer, Checksum.of(answer.body()));
+            } else if (!answer.headers().get(HttpHeaderNames.CONTENT_RANGE, "").startsWith(range)) {
                 throw new IOException("the server ignores ranges, or its answer was cut short");
             }
             return Optional.of(answer.body());

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Locale;
 import java.util.Random;
 
 /** Passes TCP on to a server of the test's own, and spoils it where a run of {@link #MARK} goes by. */
@@ -29,7 +30,11 @@ final class FaultyProxy implements AutoCloseable {
         THROTTLE_A_THIRD,
         /** Answers as Amazon does for an object that a lifecycle rule has moved to Glacier. */
         COLD_STORAGE,
-        NO_CONDITIONAL_WRITES
+        NO_CONDITIONAL_WRITES,
+        /** Answers one conditional write as Amazon does when it races with another. */
+        ONE_CONFLICT,
+        /** Gives an object that holds the mark, whatever range is asked for. */
+        WHOLE_OBJECT
     }
 
     private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
@@ -76,6 +81,7 @@ final class FaultyProxy implements AutoCloseable {
             for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
                 String text = new String(buffer, 0, count, ISO_8859_1);
                 int mark = text.indexOf(MARK);
+                boolean isConditional = text.toLowerCase(Locale.ROOT).contains("if-none-match");
                 Fault now = mark < 0 ? Fault.NONE : fault;
                 if (now == (upload ? Fault.DAMAGE_UPLOAD : Fault.DAMAGE_ANSWER)) {
                     buffer[mark] ^= 1;
@@ -91,7 +97,14 @@ final class FaultyProxy implements AutoCloseable {
                 } else if (now == Fault.COLD_STORAGE && upload) {
                     refuse(from, "403 Forbidden", "<Error><Code>InvalidObjectState</Code></Error>");
                     return;
-                } else if (now == Fault.NO_CONDITIONAL_WRITES && text.contains("If-None-Match")) {
+                } else if (now == Fault.ONE_CONFLICT && isConditional) {
+                    fault = Fault.NONE;
+                    refuse(from, "409 Conflict", "<Error><Code>ConditionalRequestConflict</Code></Error>");
+                    return;
+                } else if (now == Fault.WHOLE_OBJECT && upload) {
+                    refuse(from, "200 OK", MARK);
+                    return;
+                } else if (now == Fault.NO_CONDITIONAL_WRITES && isConditional) {
                     refuse(from, "501 Not Implemented", "<Error><Code>NotImplemented</Code></Error>");
                     return;
                 } else if (upload

@@ -276,6 +276,27 @@ class S3StoreTest extends ObjectStoreContract {
         }
     }
 
+    @Test
+    void aConditionalWriteThatMeetsAConflictIsRepeated() throws IOException {
+        proxy.fault = Fault.ONE_CONFLICT;
+
+        store.putIfAbsent(FaultyProxy.MARK, new byte[0], TIMEOUT);
+
+        assertThat(proxy.fault).isEqualTo(Fault.NONE);
+
+        assertThat(store.stat(FaultyProxy.MARK, TIMEOUT)).isPresent();
+    }
+
+    @Test
+    void aWholeObjectAnswersOnlyARangeThatCoversIt() throws IOException {
+        proxy.fault = Fault.WHOLE_OBJECT;
+        byte[] whole = FaultyProxy.MARK.getBytes(UTF_8);
+
+        assertThat(store.get(FaultyProxy.MARK, 0, whole.length, TIMEOUT)).contains(whole);
+        assertAway(() -> store.get(FaultyProxy.MARK, 1, whole.length, TIMEOUT), "ignores ranges");
+        assertAway(() -> store.get(FaultyProxy.MARK, 0, whole.length - 1, TIMEOUT), "ignores ranges");
+    }
+
     private static void assertAway(ThrowingCallable call, String reason) {
         assertThatThrownBy(call).isInstanceOf(ArchiveAwayException.class).hasMessageContaining(reason);
     }
