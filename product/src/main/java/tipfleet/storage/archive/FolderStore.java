@@ -9,6 +9,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -41,6 +42,9 @@ public final class FolderStore implements ObjectStore {
     private final TimedCalls calls;
     private final AtomicLong writes = new AtomicLong();
 
+    /** Once the folder has shown a marker, one without it is a bare mount point. */
+    private volatile boolean wasMarked;
+
     /** Touches no file. Only writing the marker makes the folder, so one that is moved away under a write stays away. */
     public FolderStore(Path folder) {
         root = folder.toAbsolutePath().normalize();
@@ -54,23 +58,27 @@ public final class FolderStore implements ObjectStore {
 
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), FolderStore::replace, timeout);
+        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), this::replace, timeout);
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> Files.newInputStream(file), checksum, FolderStore::replace, timeout);
+        write(key, () -> Files.newInputStream(file), checksum, this::replace, timeout);
     }
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), FolderStore::linkIfAbsent, timeout);
+        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), this::linkIfAbsent, timeout);
     }
 
     @Override
     public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
         Path file = file(key);
-        return calls.call("read " + key, timeout, () -> ifPresent(() -> Files.readAllBytes(file)));
+        Optional<byte[]> content = calls.call("read " + key, timeout, () -> ifPresent(() -> Files.readAllBytes(file)));
+        if (key.equals(ArchiveKeys.MARKER) && content.isPresent()) {
+            wasMarked = true;
+        }
+        return content;
     }
 
     @Override
@@ -271,11 +279,22 @@ public final class FolderStore implements ObjectStore {
                 key, attributes.size(), attributes.lastModifiedTime().toInstant());
     }
 
-    private static void replace(Path draft, Path file) throws IOException {
+    /** A draft can be named only in the folder that it was written to. So a marker beside it shows that this is the archive. */
+    private void requireMarker() throws IOException {
+        if (wasMarked && !Files.exists(root.resolve(ArchiveKeys.MARKER))) {
+            throw new FileSystemException(root.toString(), null, "it has no marker, so it is not mounted");
+        }
+    }
+
+    private void replace(Path draft, Path file) throws IOException {
+        requireMarker();
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private static void linkIfAbsent(Path draft, Path file) throws IOException {
+    private void linkIfAbsent(Path draft, Path file) throws IOException {
+        if (!file.equals(root.resolve(ArchiveKeys.MARKER))) {
+            requireMarker();
+        }
         try {
             Files.createLink(file, draft);
         } catch (FileAlreadyExistsException e) {

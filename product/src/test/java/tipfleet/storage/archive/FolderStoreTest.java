@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,12 +141,36 @@ class FolderStoreTest extends ObjectStoreContract {
         assertThat(draft).exists();
     }
 
+    @Test
+    void aWriteToTheBareMountPointIsNotConfirmedThoughTheFolderIsBackAtOnce() {
+        Path root = folder.resolve("archive");
+        Path away = folder.resolve("away");
+        AtomicBoolean unmounts = new AtomicBoolean();
+        Archive archive = Archives.over(afterEachCall(() -> {
+            if (unmounts.getAndSet(false)) {
+                Files.move(root, away);
+                Files.createDirectory(root);
+            } else if (Files.exists(away)) {
+                Files.move(root, folder.resolve("hidden"));
+                Files.move(away, root);
+            }
+            return root;
+        }));
+        unmounts.set(true);
+
+        assertThatThrownBy(() -> archive.put("key", DIGITS, TIMEOUT)).hasMessageContaining("not mounted");
+    }
+
     private ObjectStore afterEachCall(Callable<?> action) {
         return (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    Object result = method.invoke(store, arguments);
-                    action.call();
-                    return result;
+                    try {
+                        return method.invoke(store, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    } finally {
+                        action.call();
+                    }
                 });
     }
 }
