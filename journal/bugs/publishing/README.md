@@ -48,3 +48,4 @@
 - [A staged rival, or an ancestor of the first block, raised `Ledger-Lost` on a healthy fleet](staged-rival-raises-ledger-lost.md)
 - [A feed could call the hash of an imported block new](index-ignores-imported-past.md)
 - [A pause of the coordinator served half of a burst](burst-split-by-fault.md)
+- [While no replica served, a post's second copy could be in the feed's own zone](second-copy-in-the-same-zone.md)

@@ -16,3 +16,4 @@
 - [With the archive away, the tip stops when unsealed blocks fill the disk budget](tip-stops-without-archive.md)
 - [The feed answered `tip` for a rival that was never served, and put it in the archive](unserved-block-called-tip.md)
 - [While a chosen fork waited for the archive, a replica that restarted served nothing](waiting-fork-stops-restarted-replicas.md)
+- [A replica that paused during a rewind reported a lost tip until it was restarted](rewind-false-lost-tip-alarm.md)

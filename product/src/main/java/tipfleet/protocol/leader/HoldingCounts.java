@@ -139,9 +139,13 @@ final class HoldingCounts {
         return benchedIn(zone) > few();
     }
 
-    /** Whether a copy in the second zone is a second copy of one in the first. In the same zone it is only while no other serves. */
+    /** Whether a copy in the second zone is a second copy of one in the first. In the same zone it is only while no other serves, or, if none serves at all, while no other has a live replica. */
     boolean backsUp(String zone, String second) {
-        return !zone.equals(second) || serving.size() == servingIn(zone);
+        return !zone.equals(second)
+                || (serving.size() > 0
+                        ? serving.size() == servingIn(zone)
+                        : counted.values().stream()
+                                .allMatch(count -> count.zone().equals(zone)));
     }
 
     /** How long the last few get, given how much longer than the first half the others took. */

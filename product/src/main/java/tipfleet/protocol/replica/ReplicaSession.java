@@ -264,10 +264,11 @@ public final class ReplicaSession {
         effects.chainChanged(newestHeard);
     }
 
-    /** A chain that has settled more blocks since than it remembers cannot tell. A rewind logs the tips that it gives up later. */
+    /** A chain that has settled more blocks since than it remembers cannot tell. A rewind logs the tips that it gives up later, and nobody serves those that it crosses. */
     private boolean lacks(Chain updated, Tip known) {
         long forgotten = updated.settledCount() - updated.recentSettled().size();
-        return updated.rewinds().equals(newestHeard.chain().rewinds())
+        return !newestHeard.chain().isCrossing()
+                && updated.rewinds().equals(newestHeard.chain().rewinds())
                 && forgotten <= newestHeard.chain().settledCount()
                 && !updated.served().contains(known.block());
     }

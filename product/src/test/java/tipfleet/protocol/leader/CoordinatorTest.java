@@ -158,6 +158,25 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void whileNoReplicaServesACopyInTheFeedsZoneIsNoSecondOneIfAnotherZoneIsAlive() {
+        serveNext();
+        first.leave();
+        second.leave();
+        ScriptedReplica near = new ScriptedReplica("near", 3);
+        ScriptedReplica far = new ScriptedReplica("far", 4);
+        far.site = new Site("another", 0);
+        near.join();
+        far.join();
+        publish();
+        fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest()), null, List.of(head.digest()), false, List.of()));
+
+        near.store(head);
+        assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
+        far.store(head);
+        assertThat(feed.last(ToFeed.Copied.class).digests()).containsExactly(head.digest());
+    }
+
+    @Test
     void aSilentFeedIsNoCopy() {
         second.leave();
         publish();

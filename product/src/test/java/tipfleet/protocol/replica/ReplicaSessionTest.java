@@ -18,8 +18,11 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
@@ -234,6 +237,38 @@ class ReplicaSessionTest implements SessionEffects {
         session.troubleChanged(null);
         runFor(Timing.RENEWAL_INTERVAL);
         assertThat(lastRenewal().trouble()).contains("has lost").doesNotContain("disk");
+    }
+
+    @Test
+    void theLongSettledBaseOfARewindIsNoLostTip() {
+        IntStream.range(0, 200).forEach(_ -> chooseNext());
+        Chain later = chain.get();
+        Rewind rewind = new Rewind(
+                first.block(), first.block(), Finality.NONE, first.block().hash(), 300, null);
+        start(new StampedChain(
+                1,
+                new Chain(
+                        later.version() - 1,
+                        later.root(),
+                        List.of(),
+                        List.of(),
+                        first,
+                        0,
+                        later.settledCount(),
+                        later.recentSettled(),
+                        List.of(),
+                        later.lineage(),
+                        List.of(),
+                        FeatureLevel.ONE,
+                        null,
+                        null,
+                        null,
+                        rewind,
+                        null)));
+
+        grant(1);
+
+        assertThat(lostTips).isEmpty();
     }
 
     @Test
