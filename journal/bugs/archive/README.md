@@ -20,3 +20,11 @@
 - [A node whose date was ahead deleted the others' unfinished writes to a shared folder](wrong-date-deletes-drafts.md)
 - [The scrub deleted sound parity after three broken reads, and a served block was lost](scrub-deletes-sound-parity.md)
 - [The scrub protected only half of a damaged stripe again](scrub-mends-half-a-stripe.md)
+- [A store that gave 200 for a range over a whole object stopped sealing](s3-whole-range-stops-sealing.md)
+- [S3's 409 for a conditional write ended `import` and `up`](s3-conflict-not-retried.md)
+- [A replica that met a damaged part waited hours or days before it repaired it](damaged-part-waits-for-hours.md)
+- [Runs and parity that release 0.7.0 had deleted stayed missing, and runs of headers for good](missing-runs-and-parity-stay-missing.md)
+- [The collector deleted catalogs that it had not read, and never freed a full archive](collector-and-unread-catalogs.md)
+- [In a versioned bucket, sealing could stop while there were fewer than seven catalogs](few-catalogs-among-delete-markers.md)
+- [A replica reported a block as lost because its peers had sent nothing for 4 s](silent-peers-taken-for-a-loss.md)
+- [Unsealed blocks that a rewind had given up could be left with one copy, and lost in silence](given-up-blocks-have-one-copy.md)

@@ -40,3 +40,10 @@
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
 - [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)
 - [Merging one account's tokens exhausted the heap, at every start](assets-merge-exhausts-the-heap.md)
+- [Putting back a backup from before an import lost the imported blocks, though every replica held them](put-back-loses-imported-past.md)
+- [A replica never mended its file of an imported block](imported-block-never-mended.md)
+- [After a rewind into a segment that only a dead replica had sealed, sealing stood still](sealing-stalls-after-rewind.md)
+- [A replica that was down during a second rewind kept refusing counts](old-folder-refuses-counts.md)
+- [A peer that had not heard of a rewind could give the dead branch's entries](peer-gives-dead-branchs-log.md)
+- [Replicas kept reading a history host's damaged block, and the host was never told](damaged-host-is-asked-again.md)
+- [A page of history stayed refused after its block had been repaired](repaired-block-stays-refused.md)

@@ -12,4 +12,5 @@ each does at its start and one does every ten minutes, takes the damage for a [s
 **The only catalog.** Another model later flipped a byte of a young fleet's only catalog, and wiped every replica. Answers stayed right, but nothing
 was sealed again: with no catalog known or readable, every look at the archive threw. Deleting that catalog was harmless. Now only readers that need
 the whole of history get that error, and a store seals afresh. The test is `PutBackTest.emptyReplicasSealAgainThoughTheOnlyCatalogIsDamaged`.
-With the six newest all damaged that did not help, probably since they hide each new catalog from the listing, so that case still throws.
+With the six newest all damaged that did not help, since they hid each new catalog from the listing. So a reader that finds six damaged ones now lists six more.
+The test is `ArchiveUpkeepTest.emptyReplicasSealAgainThoughTheSevenNewestCatalogsAreDamaged`.

@@ -19,6 +19,7 @@ import tipfleet.lab.synthetic.PastPoints;
 import tipfleet.lab.synthetic.SyntheticLedger;
 import tipfleet.lab.synthetic.SyntheticName;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
@@ -78,7 +79,9 @@ final class ComputedArchive implements ObjectStore {
                 ArchiveKeys.block(tip.info().hash(), tip.info().digest()),
                 Bytes.read(tip.bytes(), tip.bytes().remaining()).array(),
                 TIMEOUT);
-        archive.put(ParityBackfill.ALL_DONE, new byte[0], TIMEOUT);
+        for (int level = FeatureLevel.ONE; level <= FeatureLevel.SUPPORTED; level++) {
+            archive.put(ParityBackfill.allDone(level), new byte[0], TIMEOUT);
+        }
         long count = history.catalog.settledCount();
         List<Settled> last = LongStream.range(LogPage.start(count - 1), count)
                 .mapToObj(sequence -> history.blocks.settled(SyntheticLedger.FIRST_HEIGHT + sequence))

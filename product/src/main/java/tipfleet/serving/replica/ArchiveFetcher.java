@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class ArchiveFetcher {
     }
 
     private final Source archive;
+    private final Function<BlockInfo, CompletableFuture<Boolean>> peersLack;
     private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
     private final Map<BlockInfo, Long> triedNanos = new HashMap<>();
     private final Set<BlockInfo> running = new HashSet<>();
@@ -46,7 +48,9 @@ final class ArchiveFetcher {
     private long suppliedNanos;
     private boolean archiveSupplies;
 
-    ArchiveFetcher(Source archive, long nowNanos) {
+    /** {@code peersLack} says whether every peer has answered that it lacks the block. Its result is completed on the importer's thread. */
+    ArchiveFetcher(Source archive, Function<BlockInfo, CompletableFuture<Boolean>> peersLack, long nowNanos) {
+        this.peersLack = peersLack;
         this.archive = archive;
         suppliedNanos = nowNanos;
     }
@@ -88,7 +92,7 @@ final class ArchiveFetcher {
         }
     }
 
-    /** Wanted blocks that no peer has supplied, and of which the archive has no sound copy. Only the publisher can. */
+    /** Wanted blocks that the peers say they lack, and of which the archive has no sound copy. Only the publisher can supply them. */
     List<BlockInfo> lost() {
         return lost.stream().limit(MOST_LOST).toList();
     }
@@ -114,7 +118,8 @@ final class ArchiveFetcher {
         waitingSinceNanos.remove(block);
         archiveSupplies = failure == null;
         if (failure instanceof BlockAbsentException) {
-            lost.add(block);
+            // Peers that have sent nothing may only be busy.
+            var _ = peersLack.apply(block).thenApply(isLost -> isLost ? lost.add(block) : lost.remove(block));
         } else if (failure != null) {
             LOG.debug("the archive did not supply block {}: {}", block, failure.toString());
         }

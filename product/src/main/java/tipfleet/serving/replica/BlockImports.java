@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -49,6 +52,7 @@ final class BlockImports {
     BlockImports(
             BlockStore store,
             Fetcher.Peers peers,
+            Predicate<BlockInfo> peersLack,
             ImportStalls stalls,
             ImportPlan.Limits limits,
             ImportThreads threads,
@@ -57,7 +61,11 @@ final class BlockImports {
         this.limits = limits;
         this.clock = clock;
         fetcher = new Fetcher(store, peers, stalls, threads, clock);
-        archiveFetcher = new ArchiveFetcher(fetcher::fromArchive, clock.getAsLong());
+        archiveFetcher = new ArchiveFetcher(
+                fetcher::fromArchive,
+                block -> CompletableFuture.supplyAsync(() -> peersLack.test(block), threads.archiveCalls())
+                        .thenApplyAsync(Function.identity(), threads.importer()),
+                clock.getAsLong());
     }
 
     /** Takes entries of the settled log that the chain has forgotten. */

@@ -125,15 +125,17 @@ final class Importer implements AutoCloseable {
         this.chainFile = chainFile;
         this.leased = leased;
         this.onProgress = onProgress;
+        witness = new PeerWitness(network, PeerWitness.TIMEOUT);
         imports = new BlockImports(
                 store,
                 Fetcher.Peers.of(relay),
+                witness::allLack,
                 stalls,
                 limits,
                 new ImportThreads(this::thenPlan, adders, archiveCalls),
                 System::nanoTime);
         logReader = new LogReader(network, archive, this::thenPlan, this::pageArrived);
-        witness = new PeerWitness(network, PeerWitness.TIMEOUT);
+
         guard = new FolderGuard(store, chainFile.stored(), archive, logReader, this::thenPlan, restart);
         settleLoop = new SettleLoop(store, () -> thenPlan(upkeep::wake));
     }

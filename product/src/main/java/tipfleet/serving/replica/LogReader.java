@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Settled;
@@ -48,12 +49,12 @@ final class LogReader {
 
     /** Asks for the entries from this one on, unless they are already on their way. */
     void read(long from, Chain chain) {
-        read(from, () -> archived(from, chain));
+        read(from, chain, () -> archived(from, chain));
     }
 
     /** Likewise, unless the archive has sealed that entry. A store skips those, and need not replay their blocks. */
     void readUnsealed(long from, Chain chain) {
-        read(from, () -> {
+        read(from, chain, () -> {
             long sealed = sealedCount(chain);
             if (from < sealed && sealed <= chain.settledCount()) {
                 throw new IOException("it is starting from the archive's catalog");
@@ -71,23 +72,23 @@ final class LogReader {
                 : peerTrouble + ", and " + fromArchive.trouble();
     }
 
-    private void read(long from, BackgroundRead.Call<List<Settled>> archived) {
+    private void read(long from, Chain chain, BackgroundRead.Call<List<Settled>> archived) {
         if (peers == null) {
             return;
         }
         if (!peers.isEmpty()) {
             Peer peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
-            fromPeers.start(() -> ask(peer, from));
+            fromPeers.start(() -> ask(peer, from, chain));
         }
         if (peers.isEmpty() || fromPeers.trouble() != null) {
             fromArchive.start(archived);
         }
     }
 
-    private List<Settled> ask(Peer peer, long from) throws IOException, InterruptedException {
+    private List<Settled> ask(Peer peer, long from, Chain chain) throws IOException, InterruptedException {
         List<Settled> page;
         try (ApiClient api = network.apiClient()) {
-            page = PeerApi.settled(api, peer, from, TIMEOUT);
+            page = PeerApi.settled(api, peer, from, Terms.generation(chain.version()), TIMEOUT);
         } catch (IOException | UncheckedIOException | ApiException e) {
             throw new IOException("cannot read the settled log of " + peer.id() + ": " + e.getMessage(), e);
         }

@@ -34,11 +34,18 @@ final class PeerApi {
     static void addStoreRoutes(ApiServer server, BlockStore store, BooleanSupplier proved, BooleanSupplier caughtUp) {
         server.route("GET", "/v1/settled", call -> {
             requireProved(proved);
+            requireSameGeneration(call, store);
             long from = call.parameter("from", Long::parseLong);
             if (from < 0) {
                 throw ApiException.badRequest("from: expected 0 or more");
             }
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
+        });
+        server.route("GET", "/v1/files/*", call -> {
+            if (!store.hasFile(call.segment(2, Hash::parse))) {
+                throw new ApiException(404, "not_found", "this replica has no file of that block");
+            }
+            call.respondJson(200, true);
         });
         server.route("GET", "/v1/stored/*", call -> {
             requireProved(proved);
@@ -55,9 +62,12 @@ final class PeerApi {
     }
 
     /** The client's side of {@code /v1/settled}. */
-    static List<Settled> settled(ApiClient api, Peer peer, long from, Duration timeout)
+    static List<Settled> settled(ApiClient api, Peer peer, long from, int generation, Duration timeout)
             throws IOException, InterruptedException {
-        return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
+        return List.of(api.get(
+                api.uri(peer.api(), "/v1/settled?from=" + from + "&generation=" + generation),
+                Settled[].class,
+                timeout));
     }
 
     /** The client's side of {@code /v1/stored}: whether the peer has settled that very block, with its content, on the final chain. */
@@ -65,14 +75,33 @@ final class PeerApi {
             throws IOException, InterruptedException {
         BlockInfo block = entry.block();
         String path = "/v1/stored/" + block.hash() + "?settled=" + (entry.sequence() + 1);
+        return says(api, peer, path, new Stored(block.header(), block.sizeBytes(), block.digest(), false), timeout);
+    }
+
+    /** The client's side of {@code /v1/files}. A replica of release 0.7.0 says no. */
+    static boolean hasFile(ApiClient api, Peer peer, BlockInfo block, Duration timeout)
+            throws IOException, InterruptedException {
+        return says(api, peer, "/v1/files/" + block.hash(), true, timeout);
+    }
+
+    private static boolean says(ApiClient api, Peer peer, String path, Object expected, Duration timeout)
+            throws IOException, InterruptedException {
         try {
-            return api.get(api.uri(peer.api(), path), Stored.class, timeout)
-                    .equals(new Stored(block.header(), block.sizeBytes(), block.digest(), false));
+            return api.get(api.uri(peer.api(), path), expected.getClass(), timeout)
+                    .equals(expected);
         } catch (ApiException e) {
             if (e.status() == 404) {
                 return false;
             }
             throw e;
+        }
+    }
+
+    /** After a rewind or a restore, the same numbers name other entries. A replica of release 0.7.0 names no generation. */
+    private static void requireSameGeneration(ApiCall call, BlockStore store) {
+        if (call.parameter("generation") != null
+                && call.parameter("generation", Integer::parseInt) != store.generation()) {
+            throw new ApiException(503, "catching_up", "this replica's log is of generation " + store.generation());
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
@@ -44,6 +45,27 @@ final class PeerWitness implements LogWitness {
 
     void sourcesChanged(Sources named) {
         sources = named;
+    }
+
+    /** Whether each peer that it fetches old blocks from says that it has no file of this one. One that does not answer may have it. */
+    boolean allLack(BlockInfo block) {
+        Sources named = sources;
+        if (named == null) {
+            return false;
+        }
+        try (ApiClient api = network.apiClient()) {
+            for (Peer peer : bestInformed(named)) {
+                if (PeerApi.hasFile(api, peer, block, timeout)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException | UncheckedIOException | ApiException e) {
+            LOG.debug("a peer does not say whether it has block {}: {}", block, e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        return false;
     }
 
     @Override

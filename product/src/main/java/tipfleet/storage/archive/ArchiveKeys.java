@@ -28,7 +28,7 @@ public final class ArchiveKeys {
     public static final String MEMBERS = "members/";
     public static final String RUNS = "runs/";
     public static final String PARITY = "parity/";
-    public static final String PROTECTED = "protected/1/";
+    public static final String PROTECTED = "protected/";
     public static final String IMPORTS = "imports/";
     public static final String FOUNDINGS = "foundings/1/";
 

@@ -3,6 +3,7 @@ package tipfleet.storage.build;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
@@ -10,10 +11,12 @@ import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.cache.SealedBlocks;
+import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.CompactionFilter;
 import tipfleet.storage.run.DutyCycle;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.MergedCursor;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunCursor;
@@ -25,43 +28,43 @@ import tipfleet.storage.run.SortedRun;
 /**
  * Cuts a sealed part again from its blocks, wherever those are. It takes a segment's worth at a time and merges that with
  * what it has so far, so a part of three days needs no more memory or disk than any other. A base's part is merged from
- * its index's runs instead, and a folded part of hashes from their base. One thread owns it.
+ * its index's runs instead, and a folded part of hashes from their base. Block records are cut from the log's pages. One thread at a time may use it.
  */
 public final class PartRebuilder {
     private static final double CORE_SHARE = 0.25;
 
-    /** A base's part takes about as long as cutting so many. */
-    private static final int BASE_SEGMENTS = 3;
+    /** Told before each segment's worth of work. */
+    @FunctionalInterface
+    public interface SignOfLife {
+        void give() throws IOException;
+    }
 
     private final RunPolicy policy;
     private final SealedBlocks blocks;
+    private final Supplier<ArchivedLog> log;
     private final PartFiles files;
 
     /** It cannot tell a new block from those that it downloads itself, so it waits for none. */
     private final DutyCycle pace = new DutyCycle(() -> false);
 
-    public PartRebuilder(RunPolicy policy, SealedBlocks blocks, PartFiles files, HistoryTiming timing) {
+    public PartRebuilder(
+            RunPolicy policy, SealedBlocks blocks, Supplier<ArchivedLog> log, PartFiles files, HistoryTiming timing) {
+        this.log = log;
         this.policy = policy;
         this.blocks = blocks;
         this.files = files;
         pace.setShare(timing.paced() ? CORE_SHARE : 1);
     }
 
-    /** How many segments' worth of blocks it would read. */
-    public long segments(Part part) {
-        return part.run().kind().isBase()
-                ? BASE_SEGMENTS
-                : Math.ceilDiv(part.run().last() - part.run().first() + 1, policy.segmentBlocks());
-    }
-
     /** Builds the part and uploads it. With {@code whole}, it keeps transactions themselves. */
-    public void rebuild(Part part, Catalog catalog, boolean whole) throws IOException {
+    public void rebuild(Part part, Catalog catalog, boolean whole, SignOfLife sign) throws IOException {
         MergeSource source = new MergeSource(files, () -> catalog, policy, pace);
         SortedRun base = part.run().format().isHashed() ? catalog.baseOver(part.run()) : null;
         if (part.run().kind().isBase()) {
+            sign.give();
             source.build(List.of(part), PartFiles.Draft::upload);
         } else if (base == null || !extract(part, base, source)) {
-            cutAgain(part, catalog.shards(), whole && part.run().format().isFiltered());
+            cutAgain(part, catalog, whole && part.run().format().isFiltered(), sign);
         }
     }
 
@@ -75,7 +78,8 @@ public final class PartRebuilder {
         }
     }
 
-    private void cutAgain(Part part, Shards shards, boolean whole) throws IOException {
+    private void cutAgain(Part part, Catalog catalog, boolean whole, SignOfLife sign) throws IOException {
+        Shards shards = catalog.shards();
         SortedRun run = part.run();
         PartFiles.Draft older = null;
         try {
@@ -87,7 +91,9 @@ public final class PartRebuilder {
                                 : new SortedRun(
                                         run.kind(), run.first(), last, run.mark(), run.partBits(), run.format()),
                         part.index());
-                try (PartFiles.Draft newer = cut(soFar, first, shards, whole);
+                List<Settled> entries = entries(part, new HeightRange(first, last), catalog);
+                sign.give();
+                try (PartFiles.Draft newer = cut(soFar, first, entries, shards, whole);
                         PartFiles.Draft before = older) {
                     older = merge(soFar, newer, before, shards);
                 }
@@ -102,13 +108,21 @@ public final class PartRebuilder {
         }
     }
 
-    /** The part's entries from that height up, with their neighbours if it is narrower than a cut can be. */
-    private PartFiles.Draft cut(Part part, long first, Shards shards, boolean whole) throws IOException {
-        SortedRun run = part.run();
+    private List<Settled> entries(Part part, HeightRange heights, Catalog catalog) throws IOException {
+        if (!part.canRebuild()) {
+            return log.get().pagedEntries(heights, catalog.firstHeight());
+        }
         List<Settled> entries = new ArrayList<>();
-        for (long height = first; height <= run.last(); height++) {
+        for (long height = heights.first(); height <= heights.last(); height++) {
             entries.add(new Settled(entries.size(), blocks.at(height), false));
         }
+        return entries;
+    }
+
+    /** The part's entries from that height up, with their neighbours if it is narrower than a cut can be. */
+    private PartFiles.Draft cut(Part part, long first, List<Settled> entries, Shards shards, boolean whole)
+            throws IOException {
+        SortedRun run = part.run();
         SortedRun piece =
                 new SortedRun(run.kind(), first, run.last(), run.mark(), Math.min(run.partBits(), Shards.SLOT_BITS));
         SegmentCutter cutter = new SegmentCutter(new Segment(entries), shards, whole, blocks, pace);

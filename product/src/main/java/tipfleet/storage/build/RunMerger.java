@@ -152,7 +152,7 @@ public final class RunMerger {
                                     List.of(merge),
                                     catalog.shards(),
                                     source,
-                                    catalog::with,
+                                    merged -> planned.with(merged),
                                     archived,
                                     catalogs,
                                     files,

@@ -2,7 +2,9 @@ package tipfleet.storage.build;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Archive;
@@ -38,6 +40,7 @@ public final class SegmentSealer {
     private final RunPolicy policy;
     private final Archive archive;
     private final WindowBlocks blocks;
+    private final Consumer<BlockInfo> onPassedOver;
     private final ArchivedRuns archived;
     private final ArchivedCatalogs catalogs;
     private final PartFiles files;
@@ -47,13 +50,19 @@ public final class SegmentSealer {
     private final HistoryPressure pressure;
     private final DutyCycle pace;
     private @Nullable SealingJob job;
+
+    /** The last catalog that has called for the job. An earlier one may lack a rewind's tombstone, which would drop the job's runs. */
+    private Catalog planned = Catalog.EMPTY;
+
     private long plannedNanos;
     private @Nullable Shards shards;
 
+    /** {@code onPassedOver} is told of each abandoned tip that is sealed with no sound copy in the archive. */
     public SegmentSealer(
             RunPolicy policy,
             Archive archive,
             WindowBlocks blocks,
+            Consumer<BlockInfo> onPassedOver,
             ArchivedRuns archived,
             ArchivedCatalogs catalogs,
             PartFiles files,
@@ -65,6 +74,7 @@ public final class SegmentSealer {
         this.policy = policy;
         this.archive = archive;
         this.blocks = blocks;
+        this.onPassedOver = onPassedOver;
         this.archived = archived;
         this.catalogs = catalogs;
         this.files = files;
@@ -88,13 +98,26 @@ public final class SegmentSealer {
             return TaskStep.IDLE;
         }
         Shards salted = shards(catalog);
-        List<SizedRun> runs = policy.with(policy.indexes().at(standing.chain().level()))
-                .cut(segment, salted, duties.isShared(), standing.namesContent());
+        List<SizedRun> runs = policy
+                .with(policy.indexes().at(standing.chain().level()))
+                .cut(segment, salted, duties.isShared(), standing.namesContent())
+                .stream()
+                .filter(each -> catalog.covers(each.run()) || !catalog.hasDropped(each.run()))
+                .toList();
+        planned = catalog;
         if (job == null || !job.runs().equals(runs)) {
             PartSource source = new SegmentSource(
-                    segment, salted, policy, duties.isShared(), blocks, new ProtectedBlocks(archive), files, pace);
+                    segment,
+                    salted,
+                    policy,
+                    duties.isShared(),
+                    blocks,
+                    new ProtectedBlocks(archive),
+                    onPassedOver,
+                    files,
+                    pace);
             job = new SealingJob(
-                    runs, salted, source, cut -> catalog.with(segment, salted, cut), archived, catalogs, files, timing);
+                    runs, salted, source, cut -> planned.with(segment, salted, cut), archived, catalogs, files, timing);
             plannedNanos = timing.clock().getAsLong();
         }
         // Nobody waits for a replica that is catching up, and it needs its core for blocks.

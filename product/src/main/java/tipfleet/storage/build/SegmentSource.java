@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
@@ -28,6 +29,7 @@ final class SegmentSource implements PartSource {
     private final SegmentCutter cutter;
     private final CompactionFilter compaction;
     private final ProtectedBlocks protection;
+    private final Consumer<BlockInfo> onPassedOver;
     private final List<BlockInfo> served;
     private final List<BlockInfo> finalBlocks;
     private boolean archived;
@@ -40,6 +42,7 @@ final class SegmentSource implements PartSource {
             boolean whole,
             WindowBlocks blocks,
             ProtectedBlocks protection,
+            Consumer<BlockInfo> onPassedOver,
             PartFiles files,
             DutyCycle pace) {
         this.shards = shards;
@@ -50,6 +53,7 @@ final class SegmentSource implements PartSource {
         compaction = new CompactionFilter(policy, whole ? cutter::body : null);
         finalBlocks = segment.finalBlocks();
         this.protection = protection;
+        this.onPassedOver = onPassedOver;
         served = segment.entries().stream().map(Settled::block).toList();
     }
 
@@ -103,6 +107,7 @@ final class SegmentSource implements PartSource {
             if (finalBlocks.contains(block)) {
                 throw e;
             }
+            onPassedOver.accept(block);
             return false;
         }
     }

@@ -248,17 +248,23 @@ public final class Retention {
         List<SortedRun> held = local.runs(kind);
         boolean everything = wantsEverything();
         for (SortedRun run : held.stream().filter(among).toList()) {
+            // Runs that a rewind has dropped may be cut again at other heights, and their entries cannot be split.
+            boolean isStale = !kind.canTruncate()
+                    && !sealed.contains(run)
+                    && sealed.stream().anyMatch(run::straddles);
             List<SortedRun> successors = Stream.concat(sealed.stream(), held.stream())
                     .distinct()
                     .filter(other -> other.isWiderThan(run)
                             || (!other.kind().equals(kind) && other.spans(run))
                             || (other.covers(run) && sealed.contains(other) && !other.equals(run)))
                     .toList();
-            for (Part part : successors.isEmpty() ? List.<Part>of() : candidates.apply(run)) {
+            for (Part part : successors.isEmpty() && !isStale ? List.<Part>of() : candidates.apply(run)) {
                 LocalPart file = local.get(part);
                 if (file != null
-                        && successors.stream()
-                                .anyMatch(other -> replaces(other, part, sealed.contains(other), everything))) {
+                        && (isStale
+                                || successors.stream()
+                                        .anyMatch(
+                                                other -> replaces(other, part, sealed.contains(other), everything)))) {
                     local.delete(file);
                 }
             }

@@ -1,7 +1,7 @@
 package tipfleet.storage.cache;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.run.SegmentCutter;
@@ -11,8 +11,8 @@ public interface SealedBlocks extends SegmentCutter.Blocks {
     /** The final block at a sealed height, whether or not its file is here. */
     BlockInfo at(long height) throws IOException;
 
-    /** The heights from that one up whose files are on this disk. */
-    List<Long> cachedHeights(long from);
+    /** The heights whose files are on this disk. */
+    LongStream cachedHeights();
 
     /** Whether the archive lists the block's file. It reads none of it. */
     boolean isArchived(BlockInfo block) throws IOException;

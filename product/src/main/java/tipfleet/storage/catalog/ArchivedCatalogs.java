@@ -56,6 +56,7 @@ public final class ArchivedCatalogs {
     private static final int KEPT = CatalogListing.NEWEST + 4;
 
     private static final long IMPORT_POLL_NANOS = 200_000_000;
+    private static final String UNREADABLE = "none of the archive's newest catalogs can be read";
 
     private final ObjectStore archive;
     private final FleetStanding standing;
@@ -89,7 +90,7 @@ public final class ArchivedCatalogs {
         this.newest = adopted;
         this.standing = standing;
         this.archive = archive;
-        listing = new CatalogListing(archive, standing::chain);
+        listing = new CatalogListing(archive, standing);
     }
 
     /** All that the archive's newest catalogs say now. */
@@ -151,7 +152,7 @@ public final class ArchivedCatalogs {
     /** Brings {@link #owed} up to date, if the archive answers promptly. */
     public void glance() {
         try {
-            var _ = compare(lastRead, GLANCE_TIME);
+            var _ = compare(lastRead, CatalogListing.NEWEST, GLANCE_TIME);
         } catch (IOException e) {
             LOG.debug("evicting without the archive's answer: {}", e.getMessage());
         }
@@ -227,9 +228,12 @@ public final class ArchivedCatalogs {
     public void collect() throws IOException {
         List<StoredObject> all = listOwn(TIMEOUT);
         if (all.size() > KEPT) {
-            publish(believed(read(all, Map.of(), TIMEOUT)));
+            Map<String, Catalog> sound = read(all, Map.of(), TIMEOUT);
+            publish(believed(sound));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
-                archive.delete(old.key(), TIMEOUT);
+                if (sound.containsKey(old.key()) || isDamaged(old.key())) {
+                    archive.delete(old.key(), TIMEOUT);
+                }
             }
         }
     }
@@ -315,7 +319,7 @@ public final class ArchivedCatalogs {
             boolean unreadable) {
         Look requireReadable() throws ArchiveAwayException {
             if (unreadable) {
-                throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
+                throw new ArchiveAwayException(UNREADABLE);
             }
             return this;
         }
@@ -323,21 +327,28 @@ public final class ArchivedCatalogs {
 
     private Look look(Map<String, Catalog> alreadyRead) throws IOException {
         try {
-            return compare(alreadyRead, TIMEOUT);
+            return compare(alreadyRead, CatalogListing.NEWEST, TIMEOUT);
         } finally {
             hasLooked = true;
         }
     }
 
-    private Look compare(Map<String, Catalog> alreadyRead, Duration timeout) throws IOException {
+    private Look compare(Map<String, Catalog> alreadyRead, int wanted, Duration timeout) throws IOException {
         Catalog known = newest;
         int branch = standing.branch();
-        List<StoredObject> listed = listing.own(listing.newest(timeout)).stream()
-                .limit(CatalogListing.NEWEST)
+        List<StoredObject> listed = listing.own(listing.newest(wanted, timeout)).stream()
+                .limit(wanted)
                 .toList();
         Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
+        if (sound.isEmpty() && listed.size() == wanted) {
+            if (!isDamaged(listed.getFirst().key())) {
+                throw new ArchiveAwayException(UNREADABLE);
+            }
+            // A whole listing of damaged catalogs would hide each one that is sealed afresh.
+            return compare(alreadyRead, wanted + CatalogListing.NEWEST, timeout);
+        }
         if (branch != standing.branch()) {
-            return compare(alreadyRead, timeout);
+            return compare(alreadyRead, wanted, timeout);
         }
         lastRead = sound;
         List<String> counted = listed.stream()
@@ -356,14 +367,12 @@ public final class ArchivedCatalogs {
                         .findFirst()
                         .orElse(0));
         note(found);
-        Look look = new Look(sound, archived, found, sound.isEmpty() && !listed.isEmpty() && known.top() == null);
-        // A whole listing of damaged catalogs would hide each one that is sealed afresh.
-        return listed.size() < CatalogListing.NEWEST ? look : look.requireReadable();
+        return new Look(sound, archived, found, sound.isEmpty() && !listed.isEmpty() && known.top() == null);
     }
 
     private synchronized void note(@Nullable Shortfall found) {
         if (found != null && !found.equals(shortfall)) {
-            owed = owed != null && owed.blocksFrom() < found.blocksFrom() ? owed : found;
+            owed = owed == null ? found : owed.plus(found);
         }
         shortfall = found;
     }
@@ -454,7 +463,15 @@ public final class ArchivedCatalogs {
                 .orElse(0);
     }
 
-    /** Null if it is damaged, or has been collected since it was listed. */
+    private boolean isDamaged(String key) throws IOException {
+        return ReadBack.isKnown(
+                () -> ChecksummedFrames.scan(ReadBack.get(archive, key, TIMEOUT).orElse(new byte[0]))
+                                .payloads()
+                                .size()
+                        != 1);
+    }
+
+    /** Null if it is damaged or unreadable, or has been collected since it was listed. */
     private @Nullable Catalog read(String key, Duration timeout) throws IOException {
         byte[] content = ReadBack.attempt(archive, key, timeout).orElse(null);
         List<byte[]> frames =

@@ -22,6 +22,7 @@ import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunKey;
@@ -132,6 +133,38 @@ public final class ArchivedLog {
                 throw new LogGapException(next);
             }
             next += found;
+        }
+    }
+
+    /**
+     * The entries of a segment of those heights, from the pages and the chain alone. It throws {@link LogGapException} unless they have all.
+     *
+     * @param firstHeight that of the log's first entry
+     */
+    public List<Settled> pagedEntries(HeightRange heights, long firstHeight) throws IOException {
+        List<Settled> entries = new ArrayList<>();
+        // Each height takes an entry or more, so this never passes the final block before the segment.
+        long next = heights.first() == firstHeight ? 0 : heights.first() - 1 - firstHeight;
+        while (true) {
+            List<Settled> page = next < 0 ? List.of() : next < forgotten ? pages.read(next) : from(next);
+            if (page.isEmpty()) {
+                throw new LogGapException(next);
+            }
+            next += page.size();
+            for (Settled entry : page) {
+                entries.add(entry);
+                if (!entry.abandoned() && entry.block().height() < heights.first()) {
+                    entries.clear();
+                    next = Math.max(
+                            next,
+                            entry.sequence()
+                                    + heights.first()
+                                    - 1
+                                    - entry.block().height());
+                } else if (!entry.abandoned() && entry.block().height() == heights.last()) {
+                    return entries;
+                }
+            }
         }
     }
 

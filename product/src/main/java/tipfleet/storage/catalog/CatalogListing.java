@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogStamp;
 import tipfleet.protocol.chain.RewindPoint;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 
@@ -28,18 +29,71 @@ final class CatalogListing {
             .thenComparing(each -> each.key().startsWith(CatalogFormat.ONE.prefix()))
             .thenComparing(StoredObject::key);
 
-    private final ObjectStore archive;
-    private final Supplier<Chain> chain;
+    /** A store's unsealed entries are far fewer than so many spans have. */
+    private static final int MOST_EMPTY_SPANS = 64;
 
-    CatalogListing(ObjectStore archive, Supplier<Chain> chain) {
+    private final ObjectStore archive;
+    private final FleetStanding standing;
+
+    /** Whether a listing has failed, as one does that has too few catalogs to end before the delete markers behind them. */
+    private volatile boolean runsOut;
+
+    CatalogListing(ObjectStore archive, FleetStanding standing) {
         this.archive = archive;
-        this.chain = chain;
+        this.standing = standing;
     }
 
     /** The newest few of this history, and any others among them. */
     List<StoredObject> newest(Duration timeout) throws IOException {
+        return newest(NEWEST, timeout);
+    }
+
+    List<StoredObject> newest(int count, Duration timeout) throws IOException {
+        List<StoredObject> listed = runsOut && standing.isLeased() ? bySpans(count, timeout) : null;
+        if (listed == null) {
+            try {
+                listed = fromStart(count, timeout);
+                runsOut = false;
+            } catch (ArchiveAwayException e) {
+                runsOut = true;
+                throw e;
+            }
+        } else if (own(listed).size() > count) {
+            runsOut = false;
+        }
+        listed.addAll(sinceRewind(own(listed), timeout));
+        return bestFirst(listed);
+    }
+
+    /**
+     * Goes down from the chain's last entry, so only a reader that is in touch with the coordinator may use it. It stops at the first empty
+     * span behind a catalog. Null if it gives up before it has found one.
+     */
+    private @Nullable List<StoredObject> bySpans(int count, Duration timeout) throws IOException {
         List<StoredObject> listed = new ArrayList<>();
-        int wanted = NEWEST;
+        long top = standing.chain().settledCount() / CatalogFormat.SPAN_ENTRIES;
+        for (long span = top; span >= 0 && own(listed).size() <= count; span--) {
+            boolean isEmpty = !listed.addAll(span(span * CatalogFormat.SPAN_ENTRIES, timeout));
+            if (isEmpty && !own(listed).isEmpty()) {
+                break;
+            } else if (isEmpty && top - span >= MOST_EMPTY_SPANS) {
+                return null;
+            }
+        }
+        return listed;
+    }
+
+    private List<StoredObject> span(long settledCount, Duration timeout) throws IOException {
+        List<StoredObject> listed = new ArrayList<>();
+        for (CatalogFormat format : CatalogFormat.values()) {
+            listed.addAll(archive.listAll(format.spanPrefix(settledCount), timeout));
+        }
+        return listed;
+    }
+
+    private List<StoredObject> fromStart(int count, Duration timeout) throws IOException {
+        List<StoredObject> listed = new ArrayList<>();
+        int wanted = count;
         for (CatalogFormat format : CatalogFormat.values()) {
             String after = null;
             for (boolean more = true; more && wanted > 0; ) {
@@ -50,16 +104,15 @@ final class CatalogListing {
                 wanted -= own(page).size();
             }
         }
-        listed.addAll(sinceRewind(own(listed), timeout));
-        return bestFirst(listed);
+        return listed;
     }
 
     /** Catalogs that a rewind has cut list before the first ones after it. Listing by spans finds those without running past the last key. */
     private List<StoredObject> sinceRewind(List<StoredObject> found, Duration timeout) throws IOException {
         List<StoredObject> more = new ArrayList<>();
-        if (found.size() == NEWEST) {
+        if (found.size() >= NEWEST) {
             LogStamp worst = CatalogFormat.stamp(found.getLast().key());
-            RewindPoint rewind = worst.cutBy(chain.get());
+            RewindPoint rewind = worst.cutBy(standing.chain());
             for (long span = worst.settledCount() / CatalogFormat.SPAN_ENTRIES;
                     rewind != null && span >= rewind.settledCount() / CatalogFormat.SPAN_ENTRIES;
                     span--) {
@@ -83,16 +136,14 @@ final class CatalogListing {
                 count >= 0 && all.size() > before;
                 count -= CatalogFormat.SPAN_ENTRIES) {
             before = all.size();
-            for (CatalogFormat format : CatalogFormat.values()) {
-                all.addAll(archive.listAll(format.spanPrefix(count), timeout));
-            }
+            all.addAll(span(count, timeout));
         }
         return bestFirst(all);
     }
 
     /** Those of this history, best first. One that a rewind has cut ranks by what is left of it, below any that was published since. */
     List<StoredObject> own(List<StoredObject> listed) {
-        Chain present = chain.get();
+        Chain present = standing.chain();
         Function<StoredObject, LogStamp> kept =
                 each -> CatalogFormat.stamp(each.key()).keptBy(present);
         return listed.stream()

@@ -69,6 +69,11 @@ public final class FleetStanding {
         return heard.alone() || !chain().lineage().isEmpty();
     }
 
+    /** Whether a leader vouches that the chain is current. */
+    boolean isLeased() {
+        return !heard.alone() && heard.leased().getAsBoolean();
+    }
+
     /** The generation of the last rewind, or 0. */
     public int branch() {
         return heard.branch();

@@ -19,6 +19,7 @@ import tipfleet.storage.build.WindowBlocks;
 import tipfleet.storage.cache.Retention;
 import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.CatalogUpgrade;
 import tipfleet.storage.catalog.FleetStanding;
 import tipfleet.storage.catalog.Shortfall;
@@ -39,6 +40,7 @@ import tipfleet.storage.repair.ArchiveMender;
 import tipfleet.storage.repair.ArchiveScrubber;
 import tipfleet.storage.repair.LogUploader;
 import tipfleet.storage.repair.ParityBackfill;
+import tipfleet.storage.repair.PartRepairs;
 import tipfleet.storage.repair.ShortfallRepair;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
@@ -57,6 +59,8 @@ public final class HistoryJobs {
     private final Refiller refiller;
     private final ShortfallRepair repair;
     private final ArchiveCollector collector;
+    private final ArchiveMender mender;
+    private final PartRepairs partRepairs;
     private final ArchiveScrubber scrubber;
     private final ParityBackfill parity;
     private final LogUploader pages;
@@ -81,16 +85,28 @@ public final class HistoryJobs {
         HistoryTiming timing = history.timing;
         retention = new Retention(local, budget, catalogs, history.adopted, history::duties, history.pressure);
         PartFiles files = new PartFiles(staging, budget, local, archived, retention, counters);
-        sealer = new SegmentSealer(
-                policy, archive, window, archived, catalogs, files, standing, timing, budget, history.pressure);
+
         merger = new RunMerger(
                 policy, local, archived, catalogs, files, standing, timing, history.adopted, budget, history.pressure);
         refiller = new Refiller(local, files, retention, budget, timing, merger, refillPace, history.pressure);
         backfill = new Backfill(policy, sealed, archived, catalogs, files, timing, history.pressure);
-        PartRebuilder rebuilder = new PartRebuilder(policy, sealed, files, timing);
-        ArchiveMender mender =
-                new ArchiveMender(archive, archived, catalogs, files, sealed, rebuilder, counters, history::duties);
-        scrubber = new ArchiveScrubber(archived, timing, sealed, mender, history.adopted, history::duties);
+        PartRebuilder rebuilder =
+                new PartRebuilder(policy, sealed, () -> new ArchivedLog(archive, standing.chain()), files, timing);
+        partRepairs = new PartRepairs(archive, archived, catalogs, timing);
+        mender = new ArchiveMender(archive, archived, catalogs, files, sealed, rebuilder, counters, history::duties);
+        scrubber = new ArchiveScrubber(archived, timing, sealed, mender, partRepairs, history.adopted, history::duties);
+        sealer = new SegmentSealer(
+                policy,
+                archive,
+                window,
+                scrubber::checkSoon,
+                archived,
+                catalogs,
+                files,
+                standing,
+                timing,
+                budget,
+                history.pressure);
         repair = new ShortfallRepair(local, archived, catalogs, files, timing, sealed, mender, scrubber, counters);
         parity = new ParityBackfill(archive, catalogs, files, mender, timing);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
@@ -143,10 +159,16 @@ public final class HistoryJobs {
         return step == TaskStep.IDLE ? upgrade.step(catalog(), duties()) : step;
     }
 
-    /** What is wrong with the archive's catalog, for the operator. */
+    /** What is wrong with the archive, for the operator. */
     public @Nullable String trouble() {
         Shortfall present = history.catalogs.shortfall();
-        return present == null ? null : present.toString();
+        if (present != null) {
+            return present.toString();
+        }
+        return mender.rebuilding()
+                .or(partRepairs::anyLacking)
+                .map(part -> "the archive lacks a sound copy of " + part + ", which is being built again")
+                .orElse(parity.trouble());
     }
 
     /** Makes good what the archive has lost. Otherwise it deletes replaced runs there, and checks what stays. */

@@ -108,9 +108,13 @@ public final class ProtectedBlocks {
 
     /** Like {@link #protect}, for those that no parity object names. */
     public void complete(List<BlockInfo> sealed, Originals originals, ScratchFiles scratch) throws IOException {
-        List<BlockInfo> bare = new ArrayList<>(sealed);
-        bare.removeAll(withParity(sealed));
-        protect(bare, originals, scratch);
+        protect(withoutParity(sealed), originals, scratch);
+    }
+
+    public List<BlockInfo> withoutParity(List<BlockInfo> some) throws IOException {
+        List<BlockInfo> bare = new ArrayList<>(some);
+        bare.removeAll(withParity(some));
+        return bare;
     }
 
     /** Those of the blocks that a parity object names. */

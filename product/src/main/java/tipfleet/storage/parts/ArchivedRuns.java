@@ -177,6 +177,11 @@ public final class ArchivedRuns {
         return sizes;
     }
 
+    public List<Part> missingParts(SortedRun run) throws IOException {
+        Set<Integer> there = list(run).keySet();
+        return run.parts().filter(part -> !there.contains(part.index())).toList();
+    }
+
     /** Copies a part to a new file, once there is room, and checks it. */
     public void download(Part part, Shards shards, Path target, PartWriter.Meter meter) throws IOException {
         long size =

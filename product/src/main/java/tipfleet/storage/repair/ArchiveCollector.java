@@ -91,14 +91,14 @@ public final class ArchiveCollector {
         // A replica that restarts within every grace has only the old catalogs to go by, so they stay until one is old
         // enough.
         Catalog old = noted == null ? catalogs.olderBy(timing.grace()) : noted;
-        if (old != null && !isHeld()) {
+        boolean collects = old != null && !isHeld();
+        if (collects) {
             Set<SortedRun> named = present.runs().stream().map(SizedRun::run).collect(Collectors.toSet());
             catalogs.readEachSound(present.settledCount()).stream()
                     .flatMap(each -> each.runs().stream().map(SizedRun::run))
                     .distinct()
                     .filter(run -> !named.contains(run) && named.stream().anyMatch(other -> other.isWiderThan(run)))
                     .forEach(replaced::add);
-            catalogs.collect();
         }
         lasting.clear();
         if (old != null) {
@@ -110,6 +110,10 @@ public final class ArchiveCollector {
         }
         noted = present;
         notedNanos = timing.clock().getAsLong();
+        // This writes first, so it comes last: a full archive must still lose its replaced runs.
+        if (collects) {
+            catalogs.collect();
+        }
         return TaskStep.WORKED;
     }
 

@@ -3,11 +3,14 @@ package tipfleet.storage.repair;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchivedBlocks;
@@ -20,6 +23,7 @@ import tipfleet.storage.build.PartRebuilder;
 import tipfleet.storage.cache.CopyHealth;
 import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.LogGapException;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.index.Indexes;
@@ -35,7 +39,7 @@ import tipfleet.storage.run.SortedRun;
 
 /**
  * Checks one sealed object of the archive, and mends it: from this disk, from its spare or parity, or from blocks. It logs and counts what
- * it finds. A check gives about how many bytes it read, and throws only if it cannot tell. Only one thread may have it cut a part again.
+ * it finds. A check gives about how many bytes it read, and throws only if it cannot tell.
  */
 public final class ArchiveMender {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveMender.class);
@@ -51,6 +55,7 @@ public final class ArchiveMender {
     private final Supplier<Duties> duties;
     private final ProtectedBlocks parity;
     private final ProtectedParts spares;
+    private volatile @Nullable Part rebuilding;
 
     public ArchiveMender(
             ObjectStore archive,
@@ -164,15 +169,10 @@ public final class ArchiveMender {
 
     /** Uploads the part, whatever the archive holds. Returns false if there is nothing to make it from. */
     boolean replace(Part part, Shards shards) throws IOException {
-        if (!files.uploadCached(part, shards)) {
-            if (part.canRebuild()) {
-                LOG.warn(
-                        part.run().kind().isBase()
-                                ? "merging {} again from its runs"
-                                : "cutting {} again from its blocks",
-                        part);
-                rebuilder.rebuild(part, catalogs.newest(), duties.get().isShared());
-            } else if (!spares.mend(part, shards)) {
+        if (!files.uploadCached(part, shards) && (part.canRebuild() || !spares.mend(part, shards))) {
+            try {
+                rebuild(part);
+            } catch (LogGapException e) {
                 return false;
             }
         }
@@ -180,9 +180,27 @@ public final class ArchiveMender {
         return true;
     }
 
-    /** How long {@link #replace} may take, in segments' worth of blocks to read. */
-    long segmentsToReplace(Part part) {
-        return part.canRebuild() ? rebuilder.segments(part) : 0;
+    /** The part that it is building again. Any thread may ask. */
+    public Optional<Part> rebuilding() {
+        return Optional.ofNullable(rebuilding);
+    }
+
+    private synchronized void rebuild(Part part) throws IOException {
+        LOG.warn(
+                part.run().kind().isBase() ? "merging {} again from its runs" : "cutting {} again from its blocks",
+                part);
+        RebuildClaim claim = new RebuildClaim(archive, part);
+        rebuilding = part;
+        try {
+            rebuilder.rebuild(part, catalogs.newest(), duties.get().isShared(), () -> {
+                if (catalogs.level() >= FeatureLevel.TWO) {
+                    claim.renew();
+                }
+            });
+        } finally {
+            rebuilding = null;
+            claim.release();
+        }
     }
 
     private void mended(String object) {

@@ -9,17 +9,16 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
@@ -34,6 +33,7 @@ import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
@@ -57,6 +57,7 @@ public final class ArchiveScrubber {
     /** Parity is checked, and added where it lacks, for a usual segment's worth of blocks at a time. */
     private static final int PARITY_BLOCKS = 32;
 
+    private static final int RUNS_LISTED_AT_ONCE = 64;
     private static final int MOST_UNDECIDED = 256;
     private static final int PATIENCES_AFTER_DOUBT = 3;
 
@@ -70,6 +71,7 @@ public final class ArchiveScrubber {
     private final HistoryTiming timing;
     private final SealedBlocks blocks;
     private final ArchiveMender mender;
+    private final PartRepairs repairs;
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
     private Iterator<Check> pass = Collections.emptyIterator();
@@ -80,24 +82,28 @@ public final class ArchiveScrubber {
     /** The first few checks that met an object of unknown health. They are made again until they can tell. */
     private final Deque<Check> undecided = new ArrayDeque<>();
 
+    /** The abandoned tips that sealing has gone on without, and when to check each. Any thread may add to it. */
+    private final Map<BlockInfo, Long> passedOver = new ConcurrentHashMap<>();
+
     private long nextUndecidedNanos;
     private long nextNanos;
     private long nextSuspectBlockNanos;
     private long nextLostBlockNanos;
     private final Map<BlockInfo, Long> suspectsCheckedNanos = new HashMap<>();
-    private final Map<Part, Long> suspectsDueNanos = new LinkedHashMap<>();
 
     public ArchiveScrubber(
             ArchivedRuns archived,
             HistoryTiming timing,
             SealedBlocks blocks,
             ArchiveMender mender,
+            PartRepairs repairs,
             Supplier<Catalog> catalog,
             Supplier<Duties> duties) {
         this.archived = archived;
         this.timing = timing;
         this.blocks = blocks;
         this.mender = mender;
+        this.repairs = repairs;
         this.catalog = catalog;
         this.duties = duties;
         nextNanos = timing.clock().getAsLong() + timing.grace().toNanos();
@@ -110,13 +116,19 @@ public final class ArchiveScrubber {
         if (!duties.get().areKnown()) {
             return TaskStep.IDLE;
         }
-        Part suspect = takeDueSuspect(now);
+        Part suspect = repairs.takeDue(duties.get());
         if (suspect != null) {
             finish(() -> mender.check(suspect, catalog.get().shards()));
             return TaskStep.WORKED;
         }
         if (checkSuspectBlock(now)) {
             return TaskStep.WORKED;
+        }
+        for (Map.Entry<BlockInfo, Long> each : Map.copyOf(passedOver).entrySet()) {
+            if (now - each.getValue() >= 0) {
+                passedOver.remove(each.getKey());
+                finish(() -> mender.check(each.getKey()));
+            }
         }
         if (now - nextLostBlockNanos >= 0 && mender.recheckLostBlock()) {
             nextLostBlockNanos = now + timing.patience().toNanos();
@@ -140,9 +152,15 @@ public final class ArchiveScrubber {
         return now - nextNanos < 0 ? TaskStep.IDLE : TaskStep.WORKED;
     }
 
+    /** Reports the block as lost, unless another replica uploads it soon. Any thread may call it. */
+    public void checkSoon(BlockInfo block) {
+        passedOver.putIfAbsent(
+                block, timing.clock().getAsLong() + timing.patience().toNanos());
+    }
+
     /** Checks the parity of those heights before the rest of the pass, since their blocks have been uploaded anew. */
-    void checkParitySoon(long first, long last) {
-        parityChecks(first, last, _ -> true).forEach(due::add);
+    void checkParitySoon(HeightRange heights) {
+        parityChecks(heights.first(), heights.last(), _ -> true).forEach(due::add);
     }
 
     /** The rest after an object of that size. It shortens as objects grow in number, whatever their sizes. */
@@ -193,28 +211,24 @@ public final class ArchiveScrubber {
         return true;
     }
 
-    /** Many replicas may meet the same damage, so each leaves those before it the time that a rebuild takes. */
-    private @Nullable Part takeDueSuspect(long now) {
-        for (Part part : archived.takeSuspects()) {
-            long turn = Math.min(
-                    duties.get().turn(part), duties.get().turn(part.run().mark() + part.index()));
-            long turns = 1 + turn * mender.segmentsToReplace(part);
-            suspectsDueNanos.putIfAbsent(part, now + turns * timing.patience().toNanos());
-        }
-        for (Map.Entry<Part, Long> suspect : suspectsDueNanos.entrySet()) {
-            if (now - suspect.getValue() >= 0) {
-                suspectsDueNanos.remove(suspect.getKey());
-                return suspect.getKey();
-            }
-        }
-        return null;
-    }
-
     /** It begins at a random place, or a replica that restarts often would never reach the end. */
     private Iterator<Check> newPass(Catalog sealed, long seed) {
         List<SizedRun> runs = new ArrayList<>(sealed.runs());
         Collections.shuffle(runs, new Random(seed));
-        return runs.stream().flatMap(run -> checks(run.run(), sealed.shards())).iterator();
+        Stream<Check> listings = runs.stream()
+                .map(SizedRun::run)
+                .filter(run -> hasTurn(run.mark()))
+                .gather(Gatherers.windowFixed(RUNS_LISTED_AT_ONCE))
+                .map(some -> () -> lookForMissing(some));
+        return Stream.concat(listings, runs.stream().flatMap(run -> checks(run.run(), sealed.shards())))
+                .iterator();
+    }
+
+    private long lookForMissing(List<SortedRun> runs) throws IOException {
+        for (SortedRun run : runs) {
+            repairs.lookForMissing(run);
+        }
+        return 0;
     }
 
     private Stream<Check> checks(SortedRun run, Shards shards) {

@@ -33,11 +33,12 @@ import tipfleet.storage.run.HeightRange;
 
 /**
  * Writes the parity and spares that releases before 0.7.0 did not. It begins at {@link FeatureLevel#ONE}, from when nothing is sealed
- * without them. The replicas share the heights by stretches, and leave an empty object in the archive for each that is done, and one
+ * without them. It goes through all heights again at {@link FeatureLevel#TWO}, since release 0.7.0 could delete parity that was needed.
+ *
+ * <p>The replicas share the heights by stretches, and leave an empty object in the archive for each that is done, and one
  * for the whole. A backup copies none of those, so a fleet that is given an older archive checks it all again. One thread owns it.
  */
 public final class ParityBackfill {
-    public static final String ALL_DONE = ArchiveKeys.PROTECTED + "all";
 
     private static final Logger LOG = LoggerFactory.getLogger(ParityBackfill.class);
     private static final int STRETCH_BITS = 12;
@@ -63,7 +64,9 @@ public final class ParityBackfill {
     private @Nullable Job job;
     private long nextLookNanos;
     private long workedNanos;
+    private int level = FeatureLevel.ONE;
     private volatile long unprotectedBlocks;
+    private volatile @Nullable String trouble;
 
     public ParityBackfill(
             ObjectStore archive,
@@ -85,14 +88,25 @@ public final class ParityBackfill {
 
     /** The sealed heights that are not known to have parity. Any thread may ask. */
     public long unprotectedBlocks() {
-        Catalog sealed = catalogs.newest();
-        return Math.clamp(sealed.topHeight() + 1 - sealed.firstHeight(), 0, unprotectedBlocks);
+        return Math.min(catalogs.newest().heights().count(), unprotectedBlocks);
+    }
+
+    /** For the operator, while it works at a stretch that lacked parity. Any thread may ask. */
+    public @Nullable String trouble() {
+        return trouble;
     }
 
     public TaskStep step(Duties duties) throws IOException {
         if (catalogs.level() == FeatureLevel.BASE || !duties.isActive()) {
             workedNanos = now();
             return TaskStep.IDLE;
+        }
+        if (level != Math.min(catalogs.level(), FeatureLevel.TWO)) {
+            level = Math.min(catalogs.level(), FeatureLevel.TWO);
+            job = null;
+            unprotectedBlocks = Long.MAX_VALUE;
+            nextLookNanos = now();
+            workedNanos = now();
         }
         // A failure ends the job, so that one stripe which cannot be read holds up no other.
         Job present = job;
@@ -112,15 +126,20 @@ public final class ParityBackfill {
     private @Nullable Job advance(Job present) throws IOException {
         if (present.stripes().isEmpty()) {
             archive.put(doneKey(present.stretch()), new byte[0], ArchivedRuns.TIMEOUT);
+            trouble = null;
             return null;
         }
-        parity.complete(present.stripes().removeLast(), mender::mend, scratch);
+        List<BlockInfo> bare = parity.withoutParity(present.stripes().removeLast());
+        if (!bare.isEmpty()) {
+            trouble = "the archive lacks parity near block " + bare.getFirst().height() + ", which is being written";
+            parity.protect(bare, mender::mend, scratch);
+        }
         return present;
     }
 
     private @Nullable Job findJob(Duties duties) throws IOException {
         nextLookNanos = now() + timing.patience().toNanos();
-        if (archive.stat(ALL_DONE, ArchivedRuns.TIMEOUT).isPresent()) {
+        if (archive.stat(allDone(level), ArchivedRuns.TIMEOUT).isPresent()) {
             finish();
             return null;
         }
@@ -130,7 +149,7 @@ public final class ParityBackfill {
         if (left.isEmpty()) {
             // A replica passes over a catalog that it cannot vouch for yet.
             if (catalogs.list().stream().allMatch(listed -> listed.settledCount() <= sealed.settledCount())) {
-                archive.put(ALL_DONE, new byte[0], ArchivedRuns.TIMEOUT);
+                archive.put(allDone(level), new byte[0], ArchivedRuns.TIMEOUT);
                 LOG.info("all sealed history has parity");
                 finish();
             }
@@ -146,13 +165,14 @@ public final class ParityBackfill {
     }
 
     private void finish() {
+        trouble = null;
         unprotectedBlocks = 0;
         nextLookNanos = now() + timing.grace().toNanos();
         workedNanos = nextLookNanos;
     }
 
     private List<Long> stretchesLeft(Catalog sealed) throws IOException {
-        Set<String> done = archive.listAll(ArchiveKeys.PROTECTED, ArchivedRuns.TIMEOUT).stream()
+        Set<String> done = archive.listAll(folder(level), ArchivedRuns.TIMEOUT).stream()
                 .map(StoredObject::key)
                 .collect(Collectors.toSet());
         return stretches(sealed)
@@ -187,15 +207,21 @@ public final class ParityBackfill {
         return entries.subMap(after, false, finals.getLast().sequence(), true).values();
     }
 
-    /** An imported past has had parity from the start. */
     private static LongStream stretches(Catalog sealed) {
-        return sealed.topHeight() < sealed.firstHeight()
-                ? LongStream.empty()
-                : LongStream.rangeClosed(sealed.firstHeight() >> STRETCH_BITS, sealed.topHeight() >> STRETCH_BITS);
+        return LongStream.rangeClosed(sealed.lowestHeight() >> STRETCH_BITS, sealed.topHeight() >> STRETCH_BITS);
     }
 
-    private static String doneKey(long stretch) {
-        return ArchiveKeys.PROTECTED + HexFormat.of().toHexDigits(stretch);
+    /** The key of the object which says that all is done at that level. */
+    public static String allDone(int level) {
+        return folder(level) + "all";
+    }
+
+    private static String folder(int level) {
+        return ArchiveKeys.PROTECTED + level + "/";
+    }
+
+    private String doneKey(long stretch) {
+        return folder(level) + HexFormat.of().toHexDigits(stretch);
     }
 
     private long now() {

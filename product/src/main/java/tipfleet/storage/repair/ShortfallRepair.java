@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +26,7 @@ import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SortedRun;
 
@@ -46,6 +46,9 @@ public final class ShortfallRepair {
 
     /** Several times as long as another replica takes to notice the shortfall. */
     private static final int PATIENCES_BEFORE_GIVING_UP = 9;
+
+    /** Sealing waits for the survey, and an imported past may be years. So a long one is sampled, and the scrub finds the rest. */
+    private static final int MOST_IMPORTED_SURVEYED = 1024;
 
     private final LocalRuns local;
     private final ArchivedRuns archived;
@@ -90,7 +93,8 @@ public final class ShortfallRepair {
         if (present == null) {
             surveyed = null;
             return TaskStep.IDLE;
-        } else if (adopted.settledCount() < present.known().settledCount()) {
+        } else if (adopted.settledCount() < present.known().settledCount()
+                || adopted.lowestHeight() > present.known().lowestHeight()) {
             return TaskStep.WAITING;
         } else if (owed != null) {
             LOG.error("{}. Uploading what this disk has of the difference", owed);
@@ -108,13 +112,15 @@ public final class ShortfallRepair {
 
     private void uploadOwnCopies(Shortfall owed) throws IOException {
         for (SortedRun run : owed.runs()) {
-            List<Part> held = missingParts(run).stream().filter(local::has).toList();
+            List<Part> held =
+                    archived.missingParts(run).stream().filter(local::has).toList();
             Parallel.map(
                     held,
                     CALLS_AT_ONCE,
                     part -> count(files.uploadCached(part, owed.known().shards())));
         }
-        List<Long> heights = new ArrayList<>(blocks.cachedHeights(owed.blocksFrom()));
+        List<Long> heights = new ArrayList<>(
+                blocks.cachedHeights().filter(owed::concerns).boxed().toList());
         // Replicas have much the same blocks, and in this way they share the uploads.
         Collections.shuffle(heights);
         Parallel.map(
@@ -129,7 +135,7 @@ public final class ShortfallRepair {
         }
         long found = missingBlocks(present);
         for (SortedRun run : present.runs()) {
-            for (Part part : missingParts(run)) {
+            for (Part part : archived.missingParts(run)) {
                 // Owners get one round in which to upload theirs, which is far cheaper than cutting it again.
                 found += lacking >= 0 && rebuild(part, present) ? 0 : 1;
             }
@@ -146,7 +152,7 @@ public final class ShortfallRepair {
             counters.archiveLost.add(found);
         }
         catalogs.publishAgain(present);
-        scrubber.checkParitySoon(present.blocksFrom(), present.known().topHeight());
+        present.heights().forEach(scrubber::checkParitySoon);
         return TaskStep.WORKED;
     }
 
@@ -176,8 +182,11 @@ public final class ShortfallRepair {
     }
 
     private long missingBlocks(Shortfall present) throws IOException {
-        List<Long> heights = LongStream.rangeClosed(
-                        present.blocksFrom(), present.known().topHeight())
+        HeightRange past = present.heights().getFirst();
+        long stride = 1 + past.count() / MOST_IMPORTED_SURVEYED;
+        List<Long> heights = LongStream.concat(
+                        LongStream.iterate(past.first(), past::contains, height -> height + stride),
+                        present.heights().getLast().stream())
                 .boxed()
                 .toList();
         long missing = 0;
@@ -196,11 +205,6 @@ public final class ShortfallRepair {
             return false;
         }
         return test.with(block);
-    }
-
-    private List<Part> missingParts(SortedRun run) throws IOException {
-        Set<Integer> there = archived.list(run).keySet();
-        return run.parts().filter(part -> !there.contains(part.index())).toList();
     }
 
     private boolean rebuild(Part part, Shortfall present) {

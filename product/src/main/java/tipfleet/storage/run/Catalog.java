@@ -117,6 +117,11 @@ public record Catalog(
         return seams;
     }
 
+    /** All sealed heights. Whatever keeps, checks or mends blocks goes by these. */
+    public HeightRange heights() {
+        return new HeightRange(lowestHeight(), topHeight());
+    }
+
     /** The highest sealed height; -1 while there is none. */
     public long topHeight() {
         return top == null ? -1 : top.block().height();
@@ -164,6 +169,11 @@ public record Catalog(
                 Comparator.comparingLong(each -> each.run().first()));
         int lastStarted = place < 0 ? ~place - 1 : place;
         return lastStarted >= 0 && runs.get(lastStarted).run().covers(run);
+    }
+
+    /** Whether a rewind has left that segment's run to be cut again from sealed blocks, maybe at other heights. */
+    public boolean hasDropped(SortedRun run) {
+        return dropped != null && !run.kind().canTruncate() && run.last() <= dropped.toHeight();
     }
 
     /** This catalog with the runs that were cut from a segment. That is the next one, or one that it has for other indexes. */

@@ -145,6 +145,11 @@ public record SortedRun(
         return first <= other.first && other.last <= last;
     }
 
+    /** Whether they share some heights, and each has others too. */
+    public boolean straddles(SortedRun other) {
+        return first <= other.last && other.first <= last && !spans(other) && !other.spans(this);
+    }
+
     /** The part that has this point. */
     public Part partOf(long point) {
         return new Part(this, partIndex(point));

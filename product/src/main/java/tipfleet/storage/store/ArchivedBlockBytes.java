@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ final class ArchivedBlockBytes implements ByteSource {
     private static final int LEAST_READ_BYTES = 8 * 1024;
     private static final int MOST_READ_AHEAD_BYTES = 1 << 20;
 
-    private record Span(long position, int length, CompletableFuture<byte[]> bytes) {
+    /** Bytes that were asked for when damage had been reported so many times. */
+    private record Span(long position, int length, CompletableFuture<byte[]> bytes, long damageReports) {
         boolean has(long from, int count) {
             return position <= from && from + count <= position + length && !bytes.isCompletedExceptionally();
         }
@@ -47,6 +49,8 @@ final class ArchivedBlockBytes implements ByteSource {
         private final LongAdder count;
         private final ArchiveTurns turns;
         private final AtomicReference<@Nullable BlockInfo> suspect = new AtomicReference<>();
+
+        private final AtomicLong damageReports = new AtomicLong();
 
         /** Entries expire, since the archive may have given damaged bytes that a scrub then mends. */
         private final Cache<Range, byte[]> recent = Caffeine.newBuilder()
@@ -75,6 +79,7 @@ final class ArchivedBlockBytes implements ByteSource {
             hosts.damaged(block);
             suspect(block);
             recent.asMap().keySet().removeIf(range -> range.block().equals(block.hash()));
+            damageReports.incrementAndGet();
         }
 
         @Nullable
@@ -139,7 +144,7 @@ final class ArchivedBlockBytes implements ByteSource {
     @Override
     public void read(long position, byte[] into) throws IOException {
         Span span = last;
-        if (span == null || !span.has(position, into.length)) {
+        if (span == null || !span.has(position, into.length) || span.damageReports() != reads.damageReports.get()) {
             int ahead = span != null && span.has(position, 0) ? Math.min(MOST_READ_AHEAD_BYTES, 4 * span.length()) : 0;
             span = fetch(position, Math.max(into.length, Math.max(LEAST_READ_BYTES, ahead)));
             last = span;
@@ -160,6 +165,7 @@ final class ArchivedBlockBytes implements ByteSource {
 
     private Span fetch(long position, int wanted) {
         int length = Math.clamp(block.sizeBytes() - position, 0, wanted);
-        return new Span(position, length, reads.start(block, position, length));
+        long damageReports = reads.damageReports.get();
+        return new Span(position, length, reads.start(block, position, length), damageReports);
     }
 }

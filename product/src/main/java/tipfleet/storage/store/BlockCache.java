@@ -93,7 +93,7 @@ final class BlockCache implements SealedBlocks {
                 long[] victims = victims(fromRank).limit(BATCH_FILES).toArray();
                 for (int i = 0;
                         i < victims.length
-                                && victims[i] < owedFrom()
+                                && evictable().contains(victims[i])
                                 && sealed.get().cachedBytes() > goal;
                         i++) {
                     BlockInfo victim = at(victims[i]);
@@ -114,11 +114,13 @@ final class BlockCache implements SealedBlocks {
     /** The heights that may go, of that {@linkplain Duties#rankOfBlock rank} or a worse: the worst first, and then the oldest. */
     private LongStream victims(int fromRank) {
         Duties present = duties.get();
-        long owed = owedFrom();
+        HeightRange evictable = evictable();
         List<HeightRange> stripes = new ArrayList<>();
         for (HeightRange range : sealed.get().cached()) {
-            long last = Math.min(range.last(), owed - 1);
-            for (long first = range.first(); first <= last; first = HistoryHosts.nextStripeStart(first)) {
+            long last = Math.min(range.last(), evictable.last());
+            for (long first = Math.max(range.first(), evictable.first());
+                    first <= last;
+                    first = HistoryHosts.nextStripeStart(first)) {
                 stripes.add(new HeightRange(first, Math.min(last, HistoryHosts.nextStripeStart(first) - 1)));
             }
         }
@@ -128,9 +130,11 @@ final class BlockCache implements SealedBlocks {
                 .flatMapToLong(stripe -> LongStream.rangeClosed(stripe.first(), stripe.last()));
     }
 
-    private long owedFrom() {
+    private HeightRange evictable() {
         Shortfall owed = catalogs.owed();
-        return owed == null ? Long.MAX_VALUE : owed.blocksFrom();
+        return owed == null
+                ? new HeightRange(0, Long.MAX_VALUE)
+                : new HeightRange(owed.blocksBelow(), owed.blocksFrom() - 1);
     }
 
     private long batchBytes() {
@@ -219,11 +223,8 @@ final class BlockCache implements SealedBlocks {
     }
 
     @Override
-    public List<Long> cachedHeights(long from) {
-        return sealed.get().cached().stream()
-                .flatMap(range -> LongStream.rangeClosed(Math.max(from, range.first()), range.last())
-                        .boxed())
-                .toList();
+    public LongStream cachedHeights() {
+        return sealed.get().cached().stream().flatMapToLong(HeightRange::stream);
     }
 
     @Override

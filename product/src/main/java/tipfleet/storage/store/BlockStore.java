@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
@@ -191,7 +192,7 @@ public final class BlockStore implements AutoCloseable {
     /** Answers a peer's search from this disk alone. */
     public Findings search(Search search) {
         if (search.kind().equals(BlockBytesIndex.INSTANCE)) {
-            return HostedBlocks.answer(search, heights, files);
+            return HostedBlocks.answer(search, heights, files, scrubber);
         }
         return search.branch() == standing.branch() ? history.searchHere(search) : Findings.none(search);
     }
@@ -327,7 +328,7 @@ public final class BlockStore implements AutoCloseable {
                 budget.oversizedRefusals());
     }
 
-    /** What is wrong with the archive's catalog, for the operator. */
+    /** What is wrong with the archive, for the operator. */
     public @Nullable String archiveTrouble() {
         return jobs.trouble();
     }
@@ -364,6 +365,11 @@ public final class BlockStore implements AutoCloseable {
         if (isUnsettled(hash)) {
             retired.keep(hash);
         }
+    }
+
+    /** That of the newest chain with which its log agrees. */
+    public int generation() {
+        return Terms.generation(standing.chain().version());
     }
 
     /** How many entries have been applied or skipped. */
@@ -423,7 +429,7 @@ public final class BlockStore implements AutoCloseable {
 
     /** Takes one small step in the search for damage, and returns how many bytes it read. One thread may call it. */
     public long scrub() throws IOException {
-        long bytes = scrubber.step(block -> block.equals(stored(block.hash()))) + jobs.scrub();
+        long bytes = scrubber.step(this::isStored) + jobs.scrub();
         counters.scrubbedBytes.add(bytes);
         return bytes;
     }
@@ -445,7 +451,7 @@ public final class BlockStore implements AutoCloseable {
     private void place(BlockInfo block, Path verified) throws IOException {
         if (block.height() <= sealed.catalog().topHeight()) {
             synchronized (sealedFile) {
-                if (block.equals(cached(block.hash()))) {
+                if (isCached(block)) {
                     files.install(block, verified);
                     return;
                 }
@@ -460,10 +466,22 @@ public final class BlockStore implements AutoCloseable {
         return recent != null ? recent : cached(hash);
     }
 
+    private boolean isStored(BlockInfo block) {
+        BlockInfo recent = keeper.window().block(block.hash());
+        return recent != null ? recent.equals(block) : isCached(block);
+    }
+
+    /** It goes by the height, since the block's header may be in a run that this disk lacks. */
+    private boolean isCached(BlockInfo block) {
+        return sealedFile.get().caches(block.height())
+                && (block.equals(heights.at(block.height())) || block.equals(cached(block.hash())));
+    }
+
+    /** Null also if only another disk could tell. */
     private @Nullable BlockInfo cached(Hash hash) {
         try {
             Settled entry = sealed.entry(
-                    hash, sealed.catalog().topHeight(), sealed.catalog().firstHeight());
+                    hash, sealed.catalog().topHeight(), sealed.catalog().lowestHeight());
             return entry == null || entry.abandoned() || !files.isStored(entry.block()) ? null : entry.block();
         } catch (NotCoveredException e) {
             return null;
@@ -489,7 +507,7 @@ public final class BlockStore implements AutoCloseable {
             if (givenUp.contains(block)) {
                 continue;
             }
-            if (block.equals(stored(block.hash())) || settler.mayBeLogged(block)) {
+            if (isStored(block) || settler.mayBeLogged(block)) {
                 damaged.add(block);
             } else {
                 // A late reader of a block that has been discarded.

@@ -3,6 +3,8 @@ package tipfleet.storage.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -14,6 +16,7 @@ import tipfleet.protocol.chain.BlockInfo;
  */
 final class Scrubber {
     private static final int SIZES_PER_STEP = 1000;
+    private static final int MOST_SUSPECTS = 16;
     private static final long PRELOADED_BYTES = 1_000_000_000;
 
     private final WindowKeeper keeper;
@@ -21,6 +24,7 @@ final class Scrubber {
     private final BlockFiles files;
     private final Pass sizes = new Pass();
     private final Pass contents = new Pass();
+    private final Queue<BlockInfo> suspects = new ArrayBlockingQueue<>(MOST_SUSPECTS);
     private boolean started;
 
     /** The blocks that were stored when it began. */
@@ -51,6 +55,11 @@ final class Scrubber {
         this.files = files;
     }
 
+    /** Has that file checked out of turn. Any thread may call it. */
+    void suspect(BlockInfo block) {
+        boolean _ = suspects.contains(block) || suspects.offer(block);
+    }
+
     /** Checks some sizes and then one whole file, and returns that file's size. */
     long step(Predicate<BlockInfo> isStored) throws IOException {
         if (!started) {
@@ -64,7 +73,7 @@ final class Scrubber {
                 files.verifySize(sized);
             }
         }
-        BlockInfo block = contents.next();
+        BlockInfo block = suspects.isEmpty() ? contents.next() : suspects.poll();
         if (block == null) {
             contents.begin();
             block = contents.next();

@@ -19,7 +19,7 @@ class ArchiveFetcherTest {
     private final Queue<Long> fetched = new ConcurrentLinkedQueue<>();
     private final List<BlockInfo> missing =
             new ArrayList<>(LongStream.range(0, 32).mapToObj(FetcherTest::block).toList());
-    private final ArchiveFetcher fetcher = new ArchiveFetcher(this::start, 0);
+    private final ArchiveFetcher fetcher = new ArchiveFetcher(this::start, _ -> new CompletableFuture<>(), 0);
     private long heightsWithRoom = Long.MAX_VALUE;
 
     @Test
@@ -30,6 +30,7 @@ class ArchiveFetcherTest {
                         block.height() == 0
                                 ? new BlockAbsentException("none", null)
                                 : new ArchiveAwayException("away")),
+                _ -> CompletableFuture.completedFuture(true),
                 0);
         failing.want(wanted, 0);
         failing.want(wanted, 4 * SECOND);
@@ -67,6 +68,18 @@ class ArchiveFetcherTest {
         }
 
         assertThat(fetched).containsExactlyInAnyOrder(23L, 24L, 25L, 26L);
+    }
+
+    @Test
+    void aBlockThatTheArchiveLacksIsNotLostWhileASlowPeerMayHaveIt() {
+        ArchiveFetcher failing = new ArchiveFetcher(
+                _ -> CompletableFuture.failedFuture(new BlockAbsentException("none", null)),
+                block -> CompletableFuture.completedFuture(block.height() == 1),
+                0);
+        failing.want(missing, 0);
+        failing.want(missing, 4 * SECOND);
+
+        assertThat(failing.lost()).containsExactly(missing.get(1));
     }
 
     private CompletableFuture<Void> start(BlockInfo block) {

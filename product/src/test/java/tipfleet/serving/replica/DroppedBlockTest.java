@@ -38,6 +38,7 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.catalog.LogWitness.Testimony;
@@ -189,7 +190,7 @@ class DroppedBlockTest {
         assertThatThrownBy(() -> ask(server, served)).isInstanceOf(ApiException.class);
         try (ApiClient api = network.apiClient()) {
             Peer peer = new Peer("replica", server.endpoint(), server.endpoint());
-            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, Duration.ofMinutes(1)))
+            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, 0, Duration.ofMinutes(1)))
                     .isInstanceOf(ApiException.class);
         }
     }
@@ -321,6 +322,38 @@ class DroppedBlockTest {
         archive.put(key, file, Archives.TIMEOUT);
         minutePasses.run();
         await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().lost().isEmpty());
+    }
+
+    @Test
+    void aReplicaGivesItsLogOnlyToPeersOfItsGeneration() throws Exception {
+        Stores.addAndSettle(store, first, false);
+        ApiServer server = open.add(ApiServer.bind(network, 0));
+        PeerApi.addStoreRoutes(server, store, () -> true, () -> true);
+        server.start();
+
+        try (ApiClient api = network.apiClient()) {
+            Peer peer = new Peer("replica", server.endpoint(), server.endpoint());
+            assertThat(PeerApi.settled(api, peer, 0, store.generation(), Duration.ofMinutes(1)))
+                    .hasSize(1);
+            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, store.generation() + 1, Duration.ofMinutes(1)))
+                    .isInstanceOf(ApiException.class);
+        }
+    }
+
+    @Test
+    void aPeerLacksAFileOnlyIfItSaysSo() throws Exception {
+        BlockInfo absent = EncodedBlock.of(names.child(first, 0)).info();
+        PeerWitness witness = new PeerWitness(network, Duration.ofMinutes(1));
+        try (ApiServer server = ApiServer.bind(network, 0)) {
+            PeerApi.addStoreRoutes(server, store, () -> true, () -> true);
+            server.start();
+            witness.sourcesChanged(
+                    new Sources(List.of(), List.of(new Peer("replica", server.endpoint(), server.endpoint()))));
+
+            assertThat(witness.allLack(Stores.add(store, first))).isFalse();
+            assertThat(witness.allLack(absent)).isTrue();
+        }
+        assertThat(witness.allLack(absent)).isFalse();
     }
 
     private BlockInfo ask(ApiServer server, BlockInfo block) throws IOException, InterruptedException {

@@ -78,7 +78,7 @@ final class ImportNode {
         };
         ImportThreads threads = new ImportThreads(tasks::add, tasks::add, tasks::add);
         imports = new BlockImports(
-                store, peers, new ImportStalls(null), ImportPlan.Limits.DEFAULT, threads, fleet::nanos);
+                store, peers, _ -> true, new ImportStalls(null), ImportPlan.Limits.DEFAULT, threads, fleet::nanos);
         settleLoop = new SettleLoop(store, () -> {});
         fleet.assignDuties();
     }

@@ -121,4 +121,22 @@ class DeleteMarkersTest {
                 .hasSizeBetween(RecordCollector.KEPT, 2 * RecordCollector.KEPT)
                 .startsWith(ArchiveKeys.record(1, 2, index));
     }
+
+    @Test
+    void sealingGoesOnWhileTheCatalogsAreTooFewToEndAListing(@TempDir Path folder) throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 2, 1, 1L << 32)) {
+            fleet.found(1);
+            fleet.raiseLevel();
+            fleet.grow(6);
+            fleet.bucket.keepVersions(MOST_PASSED);
+            for (int old = 0; old <= MOST_PASSED; old++) {
+                fleet.bucket.delete("catalogs/2/older/" + old, TIMEOUT);
+            }
+
+            fleet.grow(15);
+
+            assertThat(fleet.stores.get("replica-0").usage().sealedHeight())
+                    .isEqualTo(fleet.chain.get(17).height());
+        }
+    }
 }

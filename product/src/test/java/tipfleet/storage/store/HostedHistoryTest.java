@@ -8,13 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.shard.HistoryHosts;
+import tipfleet.storage.duty.Duties;
 import tipfleet.storage.search.HistoryUnavailableException;
 
 /** Seven replicas that have only headers left, and three that are large enough to be hosts. */
@@ -83,6 +86,23 @@ class HostedHistoryTest {
             assertThatThrownBy(read::run).isInstanceOf(HistoryUnavailableException.class);
             read.run();
         }
+    }
+
+    @Test
+    void twoReadsThatFailTogetherLeaveTheHostDistrustedAndItChecksItsFile() throws IOException {
+        BlockInfo old = fleet.log.getFirst().block();
+        BlockStore host = fleet.stores.get(hostsOfBlocks().getFirst());
+        Files.write(host.path(old.hash()), new byte[(int) old.sizeBytes()]);
+        HostedBlocks reader = new HostedBlocks((_, search) -> CompletableFuture.completedFuture(host.search(search)));
+        reader.assign(new Duties(ASKED, fleet.owners(), fleet.owners().replicas()));
+        assertThat(reader.read(old, 0, 1).join()).isPresent();
+
+        reader.damaged(old);
+        reader.damaged(old);
+        host.scrub();
+
+        assertThat(reader.read(old, 0, 1).join()).isEmpty();
+        assertThat(host.inventory().damaged()).containsExactly(old);
     }
 
     private List<String> hostsOfBlocks() {

@@ -43,8 +43,10 @@ import tipfleet.runtime.os.Parallel;
 import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.disk.Eviction;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.search.HistoryUnavailableException;
@@ -181,6 +183,56 @@ class ImportedPastTest {
 
         assertThat(refusals(null) + refusals(upper) + refusals(fleet.past)).isZero();
         assertThat(fleet.catalog().runs(Indexes.TOTALS)).hasSizeLessThan(past.size() / 2);
+    }
+
+    @Test
+    void theReplicasUploadThePastIfTheArchiveIsPutBackToBeforeTheImport() throws IOException {
+        start(7, 1, 6);
+        fleet.skippedTasks.add("merge");
+        fleet.rest();
+        List<String> backedUp = fleet.bucket.keys();
+        fleet.skippedTasks.add("collect");
+        importAndCache();
+
+        for (String key : fleet.bucket.keys()) {
+            if (!backedUp.contains(key)) {
+                fleet.bucket.delete(key, Archives.TIMEOUT);
+            }
+        }
+        fleet.skippedTasks.remove("collect");
+        for (int round = 0; round < 10; round++) {
+            fleet.round();
+        }
+
+        for (Block block : past.subList(70, past.size())) {
+            assertThat(new ArchivedBlocks(fleet.archive)
+                            .isSound(EncodedBlock.of(block).info(), Archives.TIMEOUT))
+                    .as("block %d", block.height())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aDamagedFileOfThePastIsFoundAndFetchedAgain() throws IOException {
+        start(7, 1, 6);
+        importAndCache();
+        BlockStore store = fleet.stores.get("replica-0");
+        BlockInfo block = EncodedBlock.of(past.get(80)).info();
+        Files.write(store.path(block.hash()), new byte[(int) block.sizeBytes()]);
+
+        for (int file = 0; file < 30; file++) {
+            store.scrub();
+        }
+        assertThat(store.inventory().damaged()).containsExactly(block);
+        store.addFromArchive(block, store.stage(block, Eviction.LOCAL));
+
+        BlockFile.verify(store.path(block.hash()), block);
+    }
+
+    private void importAndCache() throws IOException {
+        fleet.past = importBlocks(past.subList(70, past.size()));
+        fleet.round();
+        fleet.round();
     }
 
     private void start(int seed, int replicas, int blocks) throws IOException {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
@@ -17,6 +20,7 @@ import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.repair.ParityBackfill;
 import tipfleet.storage.run.Catalog;
 
 /** History as release 0.6.0 left it, on both sides of the border of two stretches. The scrub is off. */
@@ -83,6 +87,26 @@ class ParityBackfillTest {
         fleet.rest();
 
         assertAllIsProtected();
+    }
+
+    @Test
+    void parityThatTheLastReleaseDeletedIsWrittenAgainWithAnAlarmMeanwhile() throws IOException {
+        fleet.stop("replica-1");
+        fleet.bucket.put(ParityBackfill.allDone(FeatureLevel.ONE), new byte[0], Archives.TIMEOUT);
+        fleet.raiseLevel(FeatureLevel.ONE);
+        fleet.round();
+        Set<String> alarms = ConcurrentHashMap.newKeySet();
+        fleet.bucket.damageOnArrival(_ -> {
+            alarms.add(String.valueOf(fleet.stores.get("replica-0").archiveTrouble()));
+            return false;
+        });
+
+        fleet.raiseLevel(FeatureLevel.TWO);
+        fleet.rest();
+
+        assertAllIsProtected();
+        assertThat(alarms).anyMatch(alarm -> alarm.contains("lacks parity"));
+        assertThat(fleet.stores.get("replica-0").archiveTrouble()).isNull();
     }
 
     private void assertAllIsProtected() throws IOException {

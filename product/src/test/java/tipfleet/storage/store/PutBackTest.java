@@ -202,6 +202,8 @@ class PutBackTest {
             }
         }
         fleet.skippedTasks.addAll(List.of("refill", "merge"));
+        // Otherwise the part would be cut again from the log.
+        fleet.bucket.setFull(true);
         fleet.start(ID);
 
         fleet.rest();

@@ -207,6 +207,39 @@ class StoreRewindTest {
         assertArchived(copy);
     }
 
+    @Test
+    void sealingGoesOnAfterARewindIntoASegmentThatOnlyADeadReplicaHadSealed() throws IOException {
+        start(2, new RunPolicy(6, 0, 8, 48 << 10, 7, 3), 10);
+        fleet.stuck.add(ID);
+        fleet.grow(6);
+        fleet.rest();
+        fleet.stop("replica-1");
+
+        fleet.rewindTo(8);
+        fleet.stuck.clear();
+        fleet.grow(16);
+
+        assertThat(fleet.stores.get(ID).usage().sealedHeight())
+                .isEqualTo(fleet.chain.get(20).height());
+        assertRight();
+    }
+
+    @Test
+    void aFolderFromBetweenTwoRewindsDropsCountsThatWereCutAgainAtOtherHeights() throws IOException {
+        start(2, new RunPolicy(3, 0, 8, 48 << 10, 7, 3), 4);
+        fleet.rewindTo(0);
+        fleet.grow(12);
+        fleet.stop(ID);
+        fleet.grow(14);
+        fleet.rewindTo(15);
+        fleet.grow(4);
+
+        fleet.start(ID);
+        fleet.grow(3);
+
+        assertRight();
+    }
+
     private void start(int replicas, RunPolicy policy, int blocks) throws IOException {
         fleet = new StoreFleet(folder, 1, replicas, 1 << 30, policy);
         fleet.found(1);

@@ -1,0 +1,90 @@
+package tipfleet.storage.repair;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.duty.Duties;
+import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.SortedRun;
+
+/** The parts that a read or a listing has found bad in the archive, until each has been checked and mended. One thread owns it. */
+public final class PartRepairs {
+    /** Many replicas may meet the same damage, so their turns are spread over this time. */
+    private static final int PATIENCES_FOR_ALL_TURNS = 2;
+
+    /** Several times what a replica takes to cut one segment's worth, after which it renews its claim. */
+    private static final int PATIENCES_PER_CLAIM = 12;
+
+    /** When to look again, and what another replica's claim said at the last look. */
+    private record Wait(long dueNanos, Optional<Bytes> claim) {}
+
+    private final ObjectStore archive;
+    private final ArchivedRuns archived;
+    private final ArchivedCatalogs catalogs;
+    private final HistoryTiming timing;
+    private final Map<Part, Wait> waiting = new LinkedHashMap<>();
+
+    /** Those that are known to be bad. A failed read alone proves nothing. */
+    private final Set<Part> lacking = ConcurrentHashMap.newKeySet();
+
+    public PartRepairs(ObjectStore archive, ArchivedRuns archived, ArchivedCatalogs catalogs, HistoryTiming timing) {
+        this.archive = archive;
+        this.archived = archived;
+        this.catalogs = catalogs;
+        this.timing = timing;
+    }
+
+    /** Lists a sealed run, which finds missing parts far sooner than reading them would. */
+    void lookForMissing(SortedRun run) throws IOException {
+        List<Part> missing = archived.missingParts(run);
+        if (catalogs.newest().runs(run.kind()).stream()
+                .anyMatch(each -> each.run().equals(run))) {
+            lacking.addAll(missing);
+            missing.forEach(archived::suspect);
+        }
+    }
+
+    /** The next part that this replica should check now, if there is one. */
+    @Nullable
+    Part takeDue(Duties duties) throws IOException {
+        long now = timing.clock().getAsLong();
+        long patience = timing.patience().toNanos();
+        for (Part part : archived.takeSuspects()) {
+            long turn = Math.min(duties.turn(part), duties.turn(part.run().mark() + part.index()));
+            waiting.putIfAbsent(
+                    part,
+                    new Wait(
+                            now + patience + PATIENCES_FOR_ALL_TURNS * patience * turn / duties.fleetSize(),
+                            Optional.empty()));
+        }
+        for (Map.Entry<Part, Wait> each : waiting.entrySet()) {
+            if (now - each.getValue().dueNanos() >= 0) {
+                Part part = each.getKey();
+                Optional<Bytes> claim = new RebuildClaim(archive, part).read();
+                if (claim.isEmpty() || claim.equals(each.getValue().claim())) {
+                    waiting.remove(part);
+                    lacking.remove(part);
+                    return part;
+                }
+                lacking.add(part);
+                each.setValue(new Wait(now + PATIENCES_PER_CLAIM * patience, claim));
+            }
+        }
+        return null;
+    }
+
+    /** One that is known to be bad. Any thread may ask. */
+    public Optional<Part> anyLacking() {
+        return lacking.stream().findAny();
+    }
+}
