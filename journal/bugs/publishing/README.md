@@ -49,3 +49,8 @@
 - [A feed could call the hash of an imported block new](index-ignores-imported-past.md)
 - [A pause of the coordinator served half of a burst](burst-split-by-fault.md)
 - [While no replica served, a post's second copy could be in the feed's own zone](second-copy-in-the-same-zone.md)
+- [One feed's trouble served half of a burst](feed-trouble-splits-burst.md)
+- [A fork with no room to be staged was served in part](lack-of-room-splits-fork.md)
+- [A fork that the fleet could not follow raised no warning](unfollowed-fork-is-silent.md)
+- [An earlier provisional block ended a lost ledger](old-rival-ends-lost-ledger.md)
+- [`publish` raised `Ledger-Lost` for a fork that it then followed](publish-raises-ledger-lost.md)

@@ -49,6 +49,7 @@ record PostRulesModel(
         NONE,
         EVERY_BLOCK_IS_POSTED_AS_THE_HEAD,
         TIMER_FIRES_WITHIN_A_BURST,
+        LACK_OF_ROOM_ENDS_A_BRANCH,
         RETURN_NAMES_ONLY_THE_HEADS_HASH
     }
 
@@ -59,7 +60,7 @@ record PostRulesModel(
 
     static PostRulesModel initial(Flaw flaw) {
         ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
-        state.apply(new Command.RaiseLevel(0, FeatureLevel.ONE));
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
         return new PostRulesModel(
                 flaw, 0, state.snapshot(), List.of(), Block.G, List.of(Block.G), List.of(Block.G), Map.of(), "");
     }
@@ -189,9 +190,10 @@ record PostRulesModel(
         return state.snapshot();
     }
 
-    private static Command command(Post post) {
-        return new Command.RegisterBlock(
-                info(post.block()), post.terms(), 64, Long.MAX_VALUE, PostRules.EDITION, 0, null, false);
+    /** The replicas have room for one staged block. */
+    private Command command(Post post) {
+        int edition = flaw == Flaw.LACK_OF_ROOM_ENDS_A_BRANCH ? 2 : PostRules.EDITION;
+        return new Command.RegisterBlock(info(post.block()), post.terms(), 64, 1, edition, 0, null, false);
     }
 
     private static BlockInfo info(Block block) {

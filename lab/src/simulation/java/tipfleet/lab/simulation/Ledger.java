@@ -140,6 +140,14 @@ final class Ledger {
         }
     }
 
+    /** A burst that met a fault waits for 10 s, unless its last block is posted again. */
+    void repeatProvisional() {
+        if (isRegistered() && head.hash().equals(world.raft.chain().provisional())) {
+            unregistered.add(head);
+            register.run();
+        }
+    }
+
     int timesReturnedTo(BlockInfo block) {
         return timesReturned.getOrDefault(block, 0);
     }
@@ -221,10 +229,15 @@ final class Ledger {
             subscribe.run();
             heartbeat = () -> {
                 if (world.feedOutages == 0) {
-                    FromFeed held = new FromFeed.Heartbeat(all.reversed().stream()
-                            .limit(256)
-                            .map(BlockInfo::digest)
-                            .toList());
+                    FromFeed held = new FromFeed.Heartbeat(
+                            all.reversed().stream()
+                                    .limit(256)
+                                    .map(BlockInfo::digest)
+                                    .toList(),
+                            null,
+                            List.of(),
+                            !isRegistered(),
+                            List.of());
                     node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, held, node.clock()));
                 }
             };

@@ -14,7 +14,6 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Tip;
-import tipfleet.protocol.log.Command;
 
 /**
  * The safety checkers. They see true time and every disk, and know nothing of the protocol.
@@ -188,11 +187,7 @@ final class Promises {
 
     private void neverStepsBack(Tip tip) {
         require(!world.ledger.isStaged(tip.block()), "P2 whole branches", "%s is half of a branch", tip.block());
-        require(
-                !world.ledger.isHalfOfBurst(tip.block()) || timedOut(tip.block()),
-                "P2 whole bursts",
-                "%s is half of a burst",
-                tip.block());
+        require(!world.ledger.isHalfOfBurst(tip.block()), "P2 whole bursts", "%s is half of a burst", tip.block());
         long times = uses.values().stream()
                 .filter(use -> use.tip.block().equals(tip.block()))
                 .count();
@@ -209,13 +204,6 @@ final class Promises {
                 throw new Violation("P2 no step back", "the tip went from " + older + " to " + newer);
             }
         }
-    }
-
-    /** Whether faults kept the rest of its burst from the log until the leader's timer had run out. */
-    private boolean timedOut(BlockInfo block) {
-        return world.raft.log.stream()
-                .anyMatch(command -> command instanceof Command.EndBranch end
-                        && end.provisional().equals(block.hash()));
     }
 
     private void hasEnoughCopies(Tip tip) {

@@ -47,10 +47,10 @@ final class RewindTrial implements Trial {
 
         void play() {
             raft.awaitLeader();
-            while (raft.chain().level() < FeatureLevel.ONE) {
+            while (raft.chain().level() < FeatureLevel.SUPPORTED) {
                 raft.realNodes()
                         .forEach(node -> node.run(
-                                () -> node.submit(new Command.RaiseLevel(raft.state.term(), FeatureLevel.ONE))));
+                                () -> node.submit(new Command.RaiseLevel(raft.state.term(), FeatureLevel.SUPPORTED))));
                 scheduler.runFor(SECOND);
             }
             for (int block = 0; block < 32; block++) {

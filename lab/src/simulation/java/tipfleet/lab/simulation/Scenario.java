@@ -140,7 +140,8 @@ final class Scenario {
         SimulatedCoordinator leader = world.raft.leader;
         long term = world.raft.state.term();
         if (leader != null) {
-            leader.run(() -> leader.propose(term, new Command.RaiseLevel(term, FeatureLevel.ONE)));
+            int level = Math.min(FeatureLevel.SUPPORTED, world.raft.chain().level() + 1);
+            leader.run(() -> leader.propose(term, new Command.RaiseLevel(term, level)));
         }
     }
 
@@ -158,6 +159,7 @@ final class Scenario {
         // Late messages and retried entries of the hostile phase arrive for up to two seconds.
         scheduler.runFor(2 * SECOND);
         world.raft.awaitLeader();
+        world.ledger.repeatProvisional();
         while (!world.tipIsHead()) {
             long epoch = world.raft.chain().epoch();
             // A rebuild counts as progress only while P4 lets the tip wait for it.

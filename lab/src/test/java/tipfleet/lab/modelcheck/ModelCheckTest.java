@@ -42,6 +42,12 @@ class ModelCheckTest {
 
     @ParameterizedTest
     @EnumSource
+    void burstsThroughFeedsThatFail(BurstModel.Flaw flaw) {
+        check("bursts, " + flaw, flaw == BurstModel.Flaw.NONE, BurstModel.initial(flaw));
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void mergedPolls(MergedPollModel.Flaw flaw) {
         check("merged polls, " + flaw, flaw == MergedPollModel.Flaw.NONE, new MergedPollModel(flaw));
     }

@@ -159,6 +159,8 @@ class DeepForkIT {
                     fleet.publishAndAwaitTip(left);
                 }
             }
+            fleet.awaitView(
+                    fleet.leader(), view -> !view.path("alarms").toString().contains("fork_too_deep"));
             stream.finishBranch();
         }
         assertRight(taken);

@@ -12,6 +12,7 @@ import tipfleet.coordinator.node.CoordinatorHost.Observation;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.leader.FleetStatus;
@@ -73,6 +74,12 @@ final class Alarms {
                     "the report on block " + tooDeep + " says that the ledger has left the head: it"
                             + " forks below the final height, or has gone back to an earlier block"));
         }
+        if (seen.status().forkOverdue()) {
+            alarms.add(new Alarm(
+                    "fork_not_followed",
+                    "a fork was posted as the head over %d s ago, and the old branch is still served; see the other alarms, and the publisher's log"
+                            .formatted(NANOSECONDS.toSeconds(Timing.FORK_PATIENCE))));
+        }
         Rewind rewind = seen.status().chain().rewind();
         if (rewind != null) {
             alarms.add(new Alarm(
@@ -124,6 +131,12 @@ final class Alarms {
         }
         if (leading.publisherStall() != null) {
             alarms.add(new Alarm("publisher_stalled", leading.publisherStall()));
+        }
+        if (!leading.awaitedFeeds().isEmpty()) {
+            alarms.add(new Alarm(
+                    "branch_held",
+                    "a fork may not be whole, since %s refused a post or lost touch; post its last block again, at any feed"
+                            .formatted(String.join(" and ", leading.awaitedFeeds()))));
         }
         if (!feedConnected) {
             alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));

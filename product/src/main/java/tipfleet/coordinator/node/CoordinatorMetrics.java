@@ -62,8 +62,8 @@ final class CoordinatorMetrics {
                 status -> status.chain().epoch());
         gauge(
                 "tipfleet_fleet_fork_too_deep",
-                "1 if the newest block offered forks below the final height.",
-                status -> status.tooDeepFork() == null ? 0 : 1);
+                "1 if the newest block offered forks below the final height, or a fork has waited for 30 s.",
+                status -> status.tooDeepFork() == null && !status.forkOverdue() ? 0 : 1);
         gauge(
                 "tipfleet_fleet_rewinding",
                 "1 while the fleet refuses queries on its way to a deep fork's branch.",

@@ -81,6 +81,30 @@ final class Intake {
      */
     Accepted accept(List<Posted> line, PostQuery query, Arrivals.Arrival arrival)
             throws IOException, InterruptedException {
+        arrival.brings(line.stream().map(posted -> posted.block().header()).toList());
+        BlockInfo last = line.getLast().file().info();
+        Chain seen = registrar.lastKnown();
+        try {
+            return take(line, query, arrival);
+        } catch (ApiException e) {
+            if (e.retryable() && offersFork(line.getFirst().file().info(), last, query.placement(), seen)) {
+                registrar.forkWaits(last, seen);
+            }
+            throw e;
+        }
+    }
+
+    private static boolean offersFork(BlockInfo first, BlockInfo last, PostTerms terms, Chain chain) {
+        return !terms.staged()
+                && !PostRules.namesAnotherHead(chain, terms)
+                && chain.canAttach(first)
+                && chain.forks(first)
+                && !chain.wasSpent(first.hash())
+                && (!terms.mayWait() || chain.known(last.hash()) == null);
+    }
+
+    private Accepted take(List<Posted> line, PostQuery query, Arrivals.Arrival arrival)
+            throws IOException, InterruptedException {
         PostTerms placement = query.placement();
         if (!query.rewind()) {
             awaitParent(line.getFirst().block(), arrival);

@@ -84,7 +84,7 @@ final class PostRefusals {
                 new ApiException(
                         409,
                         "too_many_staged",
-                        "block %s would make a run of more than %d staged blocks, or one too large for the replicas' disks; post it as the head"
+                        "block %s would make a run of more than %d staged blocks, or one too large for the replicas' disks; post it as the head if it is higher than that, or else as a rewind"
                                 .formatted(block, PostRules.MAX_STAGED_RUN));
             case TOO_FAR_AHEAD ->
                 new ApiException(

@@ -68,20 +68,28 @@ final class PublishRoute implements ApiServer.Handler {
 
     private Intake.Accepted counted(ApiCall call, PostQuery query) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        try (Arrival arrival = registrar.postBegins()) {
+        Arrival arrival = registrar.postBegins();
+        boolean willRetry = true;
+        try {
             Intake.Accepted accepted = accept(call, query, arrival);
             arrival.judged();
-            boolean copied = accepted.deep() != null || copies.await(accepted.line());
-            registrar.postAnswered(accepted.line().getLast(), copied);
-            if (!copied) {
+            if (accepted.deep() == null && !copies.await(accepted.line())) {
                 throw PostRefusals.oneCopy();
             }
+            registrar.postAccepted(accepted.line().getLast());
+            willRetry = false;
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();
             return accepted;
         } catch (ApiException e) {
+            willRetry = e.retryable();
             outcomes.labelValues(e.code()).inc();
             throw e;
+        } finally {
+            if (willRetry) {
+                registrar.postFailed(arrival);
+            }
+            arrival.close();
         }
     }
 
@@ -90,7 +98,7 @@ final class PublishRoute implements ApiServer.Handler {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
-        try (InputStream body = budget.admit(call.body(), declaredBytes, form.weight)) {
+        try (InputStream body = budget.admit(arrival.watch(call.body()), declaredBytes, form.weight)) {
             return intake.accept(reader.read(form, body, declaredBytes), query, arrival);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));

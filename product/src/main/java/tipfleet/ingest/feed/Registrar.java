@@ -26,12 +26,15 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.PublisherReport;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;
@@ -102,6 +105,9 @@ final class Registrar {
     private boolean subscribed;
     private boolean copied;
     private long heardNanos;
+    private long lastMessageNanos = System.nanoTime();
+    private boolean refused;
+    private @Nullable ForkOffer offer;
     private long newestTerm;
     private long copies;
     private long servedEpoch;
@@ -227,11 +233,28 @@ final class Registrar {
         return arrival;
     }
 
-    void postAnswered(BlockInfo block, boolean with202) {
+    void postAccepted(BlockInfo block) {
+        if (block.hash().equals(chain.provisional())) {
+            arrivals.accepted(block.hash());
+        }
+    }
+
+    /** The publisher will try again, so its silence meanwhile does not end a branch. */
+    void postFailed(Arrivals.Arrival arrival) {
         locked(() -> {
-            if (block.hash().equals(chain.provisional())) {
-                arrivals.answered(block.hash(), with202);
+            if (arrival.isAwaited(chain)) {
+                refused = true;
+                arrivals.interrupted();
+                tellLeader();
             }
+        });
+    }
+
+    /** That block of another branch was to replace the head of that chain, and has not. Clients are warned if that lasts. */
+    void forkWaits(BlockInfo block, Chain seen) {
+        locked(() -> {
+            offer = new ForkOffer(block, seen.headMovedAt());
+            tellLeader();
         });
     }
 
@@ -267,6 +290,7 @@ final class Registrar {
     void received(Outbox<FromFeed> link, ToFeed message) {
         locked(() -> {
             if (message instanceof ToFeed.Leading || link.equals(leader)) {
+                lastMessageNanos = System.nanoTime();
                 heed(link, message);
                 news.signalAll();
             }
@@ -301,7 +325,10 @@ final class Registrar {
                 uncopied.stream().flatMap(List::stream).map(BlockInfo::digest).toList();
         List<PublisherReport> reports = List.copyOf(publishers.values());
         publishers.clear();
-        return new FromFeed.Heartbeat(held.get(), report, awaited, arrivals.holdBranch(chain.provisional()), reports);
+        PostNews posts = new PostNews(arrivals.pauseLeftNanos(), refused, System.nanoTime() - lastMessageNanos, offer);
+        refused = false;
+        offer = isCurrent ? null : offer;
+        return new FromFeed.Heartbeat(held.get(), report, awaited, arrivals.holdBranch(chain), reports, posts);
     }
 
     private void tellLeader() {
@@ -320,10 +347,7 @@ final class Registrar {
             }
             case ToFeed.NameInUse _ -> refuseName();
             case ToFeed.ChainChanged changed -> apply(changed);
-            case ToFeed.Judged judged ->
-                pending.stream()
-                        .filter(registration -> registration.isAnsweredBy(judged))
-                        .forEach(registration -> registration.outcome = judged);
+            case ToFeed.Judged judged -> take(judged);
             case ToFeed.Missing answer -> {
                 missing = answer;
                 heardNanos = System.nanoTime();
@@ -333,6 +357,17 @@ final class Registrar {
                 uncopied.forEach(
                         blocks -> blocks.removeIf(block -> second.digests().contains(block.digest())));
             case ToFeed.AskPeers peers -> sources = peers.sources();
+        }
+    }
+
+    private void take(ToFeed.Judged judged) {
+        pending.stream()
+                .filter(registration -> registration.isAnsweredBy(judged))
+                .forEach(registration -> registration.outcome = judged);
+        if (Intake.accepts(judged.verdict()) && chain.isOnProvisionalBranch(judged.block())) {
+            arrivals.branchPosted(judged.verdict() == Verdict.KNOWN);
+            // From this heartbeat on, the branch waits if this feed fails.
+            tellLeader();
         }
     }
 
@@ -407,7 +442,7 @@ final class Registrar {
 
     private void subscribe(Outbox<FromFeed> link) {
         subscribed = true;
-        arrivals.leaderFound();
+        arrivals.interrupted();
         newestTerm = claimedTerms.getOrDefault(link, newestTerm);
         link.send(new FromFeed.Subscribe(self, incarnation));
         link.send(beat());

@@ -236,13 +236,13 @@ final class ChainCopier {
         // Blocks with parts are too large to hold together, so each is staged before the next is read.
         Finality marks = Marks.highest(node.marksAsOf(last.height()), inherited);
         BranchPoster poster =
-                new BranchPoster(PostTerms.HEAD.onlyAfter(head.hash()).with(marks));
+                new BranchPoster(feed, PostTerms.HEAD.onlyAfter(head.hash()).with(marks));
         for (BlockHeader header : branch) {
             Block block = toPost(readConfirmed(reader, header, ledger), ledger);
             if (header.equals(last)) {
                 poster.finish(placement -> feed.publish(block, placement));
             } else {
-                poster.add(placement -> feed.publish(block, placement));
+                poster.add(block.height(), placement -> feed.publish(block, placement));
             }
             posted(block);
         }

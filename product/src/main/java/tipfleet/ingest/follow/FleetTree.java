@@ -18,7 +18,7 @@ final class FleetTree {
     /** How many blocks are read ahead of the fleet at once. */
     static final int STRIDE = 16;
 
-    /** The longest branch that the tip can cross in one step. */
+    /** The longest branch that the tip can cross in one step, unless it takes more to outgrow the head. */
     static final int WHOLE_BRANCH = PostRules.MAX_STAGED_RUN + 1;
 
     /** A node that is further below the head, on the head's own branch, does not count as one that can be followed. */
@@ -126,7 +126,8 @@ final class FleetTree {
         Gap gap = walkDown(highest + STRIDE, nodeHead, node);
         if (gap instanceof Missing(List<BlockHeader> next) && stance(nodeHead, gap) == Stance.ELSEWHERE) {
             // A payment of the old branch may be in any block of the new one, so take as many as the tip can cross.
-            long top = Math.min(nodeHead.height(), next.getFirst().height() + WHOLE_BRANCH - 1);
+            long whole = Math.max(next.getFirst().height() + WHOLE_BRANCH - 1, head.height() + 1);
+            long top = Math.min(nodeHead.height(), whole);
             return top == next.getLast().height() ? gap : walkDown(top, nodeHead, node);
         }
         return gap;

@@ -179,7 +179,7 @@ final class FollowLoop implements Runnable {
             if (e.code().equals("head_moved")) {
                 // Another follower was first.
                 return Round.IDLE;
-            } else if (e.code().equals("fork_too_deep") && gap instanceof Missing) {
+            } else if (e.needsRewind() && gap instanceof Missing) {
                 // It replaces a finalized block, or one that has become final meanwhile.
                 return rewind(now.head(), head, ledger, blocks);
             }

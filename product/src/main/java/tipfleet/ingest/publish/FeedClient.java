@@ -93,7 +93,7 @@ public final class FeedClient {
                 }
             }
         }
-        BranchPoster poster = new BranchPoster(last);
+        BranchPoster poster = new BranchPoster(this, last);
         try (PostsAhead ahead = new PostsAhead(this)) {
             int end = branch.size() - 1;
             // A fleet with no head takes any parent, so a block that went ahead could begin its chain.
@@ -103,7 +103,7 @@ public final class FeedClient {
                     ahead.begin(branch.get(begun), begun < end ? last.forAncestors() : last);
                 }
                 Block block = branch.get(posted);
-                poster.add(placement -> ahead.publish(block, placement));
+                poster.add(block.height(), placement -> ahead.publish(block, placement));
             }
             return poster.finish(placement -> ahead.publish(branch.getLast(), placement));
         }

@@ -21,6 +21,11 @@ public final class RefusedException extends IOException {
         return code.equals("fork_too_deep") || code.equals("unknown_parent");
     }
 
+    /** Whether only a rewind can cross the block's branch in one step. Below feature level 2, lack of room is such a cause. */
+    public boolean needsRewind() {
+        return code.equals("fork_too_deep") || code.equals("too_many_staged");
+    }
+
     public int status() {
         return status;
     }

@@ -231,7 +231,9 @@ public final class StreamPublisher implements AutoCloseable {
             }
             ledger = client.ledger();
         }
-        hold(block.header(), new Branch(new BranchPoster(replacing(ledger).with(marks)), ledger, marks));
+        hold(
+                block.header(),
+                new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks));
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
@@ -243,7 +245,7 @@ public final class StreamPublisher implements AutoCloseable {
             return piece.post(terms.forAncestors());
         } catch (RefusedException e) {
             boolean isDeep = e.code().equals("fork_too_deep") || (e.isDetached() && !unserved.isEmpty());
-            return mayRewind && isDeep ? null : new BranchPoster(terms).addRefused(piece, e);
+            return mayRewind && isDeep ? null : new BranchPoster(client, terms).reportIfDetached(piece, e);
         }
     }
 
@@ -275,20 +277,26 @@ public final class StreamPublisher implements AutoCloseable {
 
     private void stageHeld(Held block) throws IOException, InterruptedException {
         try {
-            receipts.accept(block.branch().poster().add(placement -> post(block, placement)));
+            receipts.accept(
+                    block.branch().poster().addOrRefuse(block.header().height(), placement -> post(block, placement)));
             addBounded(unserved, block.header().hash(), Chain.MAX_DEAD_BLOCKS);
         } catch (RefusedException e) {
-            goOnAsDeep(block, e);
+            if (canRewind(block, e)) {
+                goOnAsDeep(block);
+            } else {
+                receipts.accept(block.branch().poster().reportIfDetached(placement -> post(block, placement), e));
+            }
         }
         held = null;
     }
 
-    /** A tip that lagged may have made the fork final while its branch was being staged. Any other refusal is thrown. */
-    private void goOnAsDeep(Held block, RefusedException refusal) throws IOException, InterruptedException {
+    /** A tip that lagged may have made the fork final while its branch was being staged. */
+    private static boolean canRewind(Held block, RefusedException refusal) {
+        return refusal.needsRewind() && block.branch().seen().headOrder() != null;
+    }
+
+    private void goOnAsDeep(Held block) throws IOException, InterruptedException {
         Branch branch = block.branch();
-        if (!refusal.code().equals("fork_too_deep") || branch.seen().headOrder() == null) {
-            throw refusal;
-        }
         beginDeep(BlockJson.read(new ByteArrayInputStream(block.json().array())), branch.seen(), branch.marks());
     }
 
@@ -338,7 +346,10 @@ public final class StreamPublisher implements AutoCloseable {
                             : last.branch().poster().finish(placement -> post(last, placement)));
             hasMovedHead = true;
         } catch (RefusedException e) {
-            goOnAsDeep(last, e);
+            if (!canRewind(last, e)) {
+                throw e;
+            }
+            goOnAsDeep(last);
         }
         held = null;
     }

@@ -197,7 +197,7 @@ public record Chain(
         return newest == null ? headMovedAt() : Math.max(headMovedAt(), newest.provisionalAt());
     }
 
-    long headMovedAt() {
+    public long headMovedAt() {
         return Math.max(headOrder(), lastFork);
     }
 
@@ -295,6 +295,13 @@ public record Chain(
             run.add(entry);
         }
         return run.reversed();
+    }
+
+    /** Whether it is the newest provisional block, or a staged ancestor of that. */
+    public boolean isOnProvisionalBranch(BlockInfo block) {
+        return provisional != null
+                && stagedRun(provisional).stream()
+                        .anyMatch(entry -> entry.block().equals(block));
     }
 
     /** The blocks of the tree, and then the staged ones. */
@@ -447,7 +454,7 @@ public record Chain(
     }
 
     /** Whether making this block the head would leave the present head's branch. */
-    boolean forks(BlockInfo block) {
+    public boolean forks(BlockInfo block) {
         return !blocks.isEmpty() && !isHead(forkPoint(block));
     }
 
@@ -464,7 +471,7 @@ public record Chain(
     }
 
     /** The block's nearest ancestor that is not staged. */
-    Hash forkPoint(BlockInfo block) {
+    public Hash forkPoint(BlockInfo block) {
         List<Staged> run = stagedRun(block.parent());
         return (run.isEmpty() ? block : run.getFirst().block()).parent();
     }

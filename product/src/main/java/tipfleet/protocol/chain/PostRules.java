@@ -21,17 +21,18 @@ import tipfleet.protocol.ledger.Hash;
  * </ol>
  *
  * @param maxAhead how many heights a block may be above the tip
- * @param maxStagedBytes the room that replicas have for a run of staged blocks
+ * @param maxStagedBytes the room that replicas have for a run of staged blocks on top of the head
  * @param edition of the rules. A logged post is judged again at each replay, and must have the same effect
  */
 public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
     /**
      * Releases up to 0.5.0 logged edition 0, which knows neither {@link #bar} nor {@link #isReturn}. Release 0.6.0 logged edition 1, which
-     * has no provisional posts, follows no return, and never calls the ledger lost.
+     * has no provisional posts, follows no return, and never calls the ledger lost. Release 0.7.0 logged edition 2, in which
+     * a fork that has no room to be staged is served in part.
      */
-    public static final int EDITION = 2;
+    public static final int EDITION = 3;
 
-    /** Replicas must hold a whole run before the tip can cross it, whatever their other limits. */
+    /** Replicas must hold a whole run before the tip can cross it. Only a fork that has not outgrown the head may be longer. */
     public static final int MAX_STAGED_RUN = 32;
 
     public PostRules(int maxAhead, long maxStagedBytes) {
@@ -40,7 +41,11 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
 
     /** The newest edition that every node of that chain's fleet knows. */
     public static int editionFor(Chain chain) {
-        return chain.level() >= FeatureLevel.ONE ? EDITION : 1;
+        return switch (chain.level()) {
+            case FeatureLevel.BASE -> 1;
+            case FeatureLevel.ONE -> 2;
+            default -> EDITION;
+        };
     }
 
     /** A fork that is too deep raises an alarm. But one that names an earlier head was decided on long ago, and is only late. */
@@ -113,7 +118,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         if (edition < 2 && chain.forks(block) && chain.abandonedTips() >= Chain.MAX_ABANDONED_TIPS) {
             return Verdict.FORK_TOO_DEEP;
         }
-        return maxStagedBytes == 0 && mayBeHalfAFork(chain, block, placement)
+        return edition < 3 && maxStagedBytes == 0 && mayBeHalfAFork(chain, block, placement)
                 ? Verdict.TOO_MANY_STAGED
                 : judgeDistance(chain, block);
     }
@@ -199,7 +204,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
                 && !namesAnotherHead(chain, placement);
     }
 
-    private static boolean namesAnotherHead(Chain chain, PostTerms placement) {
+    public static boolean namesAnotherHead(Chain chain, PostTerms placement) {
         Hash after = placement.after();
         Long order = placement.afterOrder();
         long earliest = placement.current() ? chain.headVersion() : chain.headMovedAt();
@@ -253,8 +258,16 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return chain.staged().stream().anyMatch(entry -> entry.block().parent().equals(hash));
     }
 
+    /**
+     * A fork always has room up to the head's height, so the tree's own depth bounds it. Replicas that cannot hold it on their disks
+     * cross it through the archive.
+     */
     private boolean hasRoomToStage(Chain chain, BlockInfo block) {
         List<Staged> run = chain.stagedRun(block.parent());
+        if (edition > 2 && chain.forks(block)) {
+            return run.size() < MAX_STAGED_RUN
+                    || block.height() <= chain.headBranch().getLast().height();
+        }
         long bytes = run.stream().mapToLong(entry -> entry.block().sizeBytes()).sum();
         return run.size() < MAX_STAGED_RUN && bytes + block.sizeBytes() <= maxStagedBytes;
     }

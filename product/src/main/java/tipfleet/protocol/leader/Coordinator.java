@@ -191,21 +191,26 @@ public final class Coordinator {
         }
 
         switch (message) {
-            case FromFeed.Subscribe subscribe ->
+            case FromFeed.Subscribe subscribe -> {
                 feeds.subscribe(leader.term(), link, subscribe, log.chain(), served.epoch(), now);
+                if (feeds.nameOn(link) != null) {
+                    leader.feedSubscribed(subscribe.feed().id(), now);
+                }
+            }
             case FromFeed.Heartbeat heartbeat -> {
                 feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), leader.fleet(), now);
-                leader.publishers().heard(heartbeat.publishers(), now);
+                leader.feedHeard(feeds.nameOn(link), heartbeat, now);
             }
             case FromFeed.Register post -> {
                 if (feeds.registering(leader.term(), link, post, now)) {
                     effects.propose(
                             leader.term(),
-                            posts.command(post, log.chain(), leader.fleet().members()));
+                            posts.command(
+                                    post, log.chain(), leader.fleet().members(), feeds.liveNames(feeds.nameOn(link))));
                 }
             }
         }
-        leader.heard(now);
+        leader.advance(now);
     }
 
     public void tick(long now) {

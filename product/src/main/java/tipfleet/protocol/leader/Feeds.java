@@ -42,7 +42,7 @@ final class Feeds {
         final long incarnation;
         final Set<Hash> digests = new HashSet<>();
         final Set<Hash> awaited = new LinkedHashSet<>();
-        boolean holdsBranch;
+
         long silentAt;
         boolean live;
 
@@ -110,7 +110,7 @@ final class Feeds {
         if (feed != null) {
             heard(feed, now);
             feed.report = heartbeat.report();
-            feed.holdsBranch = heartbeat.holdsBranch();
+
             feed.digests.clear();
             feed.digests.addAll(heartbeat.digests());
             link.send(new ToFeed.Missing(term, chain.version(), missing(chain), lost(fleet.members()), turn(term)));
@@ -142,9 +142,17 @@ final class Feeds {
         });
     }
 
-    /** Whether more of the provisional branch may be on its way through a live feed. */
-    boolean holdBranch() {
-        return subscribers.values().stream().anyMatch(feed -> feed.live && feed.holdsBranch);
+    /** Null unless a feed has subscribed on that link. */
+    @Nullable
+    String nameOn(Outbox<ToFeed> link) {
+        Subscriber feed = subscribers.get(link);
+        return feed == null ? null : feed.peer.id();
+    }
+
+    List<String> liveNames(@Nullable String first) {
+        return Stream.concat(Stream.ofNullable(first), peers().stream().map(Peer::id))
+                .distinct()
+                .toList();
     }
 
     /**

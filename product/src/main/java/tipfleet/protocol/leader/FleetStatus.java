@@ -18,6 +18,7 @@ import tipfleet.protocol.poll.TipId;
  * @param tip the one that is served; the chain's may only have been chosen
  * @param replicas sorted by id
  * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
+ * @param forkOverdue whether clients are warned because the tip has not followed a fork in time
  * @param leading what only the leader knows; null on other nodes
  */
 public record FleetStatus(
@@ -25,6 +26,7 @@ public record FleetStatus(
         @Nullable TipId tip,
         List<Replica> replicas,
         @Nullable BlockInfo tooDeepFork,
+        boolean forkOverdue,
         @Nullable Leading leading) {
 
     /**
@@ -57,6 +59,7 @@ public record FleetStatus(
      * @param unrecordedNanos how long the archive has been asked for a record without storing one
      * @param publisherStall why no publisher may be following the ledger
      * @param slowZone one that the tip no longer waits for
+     * @param awaitedFeeds those whose trouble keeps a provisional branch waiting
      */
     public record Leading(
             long term,
@@ -67,7 +70,8 @@ public record FleetStatus(
             Copies copies,
             @Nullable String publisherStall,
             @Nullable String slowZone,
-            List<Feed> feeds) {
+            List<Feed> feeds,
+            List<String> awaitedFeeds) {
         /** The most served blocks that any feed keeps because the archive lacks them. */
         public long unarchivedBlocks() {
             return feeds.stream()

@@ -16,6 +16,7 @@ import tipfleet.protocol.leader.FleetStatus.Wait;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.roster.RosterEntry;
@@ -35,6 +36,7 @@ final class Leader {
     private final Crossing crossing;
     private final LevelRise levelRise;
     private final BranchTimer branchTimer;
+    private final ForkWatch forkWatch;
     private final PublisherWatch publishers;
     private final LogHashVote logHashVote;
     private final TipWaitAccounting tipWaits = new TipWaitAccounting();
@@ -55,7 +57,8 @@ final class Leader {
         crossing = new Crossing(term, policy.maxAhead(), log.chain(), tipChange, effects, now);
         logHashVote = new LogHashVote(term, command -> effects.propose(term, command), now);
         levelRise = new LevelRise(term, command -> effects.propose(term, command));
-        branchTimer = new BranchTimer(term, log, feeds, effects);
+        branchTimer = new BranchTimer(term, log, effects, now);
+        forkWatch = new ForkWatch(term, log, effects);
         publishers = new PublisherWatch(term, log, effects, now);
     }
 
@@ -90,13 +93,20 @@ final class Leader {
         } else {
             link.send(announcement(now));
         }
-        heard(now);
+        advance(now);
     }
 
-    /** Follows each message from a replica or a feed. */
-    void heard(long now) {
-        advance(now);
-        branchTimer.heard(now);
+    void feedSubscribed(String feed, long now) {
+        branchTimer.subscribed(feed, now);
+    }
+
+    /** @param feed null if it has not subscribed */
+    void feedHeard(@Nullable String feed, FromFeed.Heartbeat beat, long now) {
+        publishers.heard(beat.publishers(), now);
+        if (feed != null) {
+            branchTimer.heard(feed, beat, now);
+            forkWatch.offered(beat.posts().offer());
+        }
     }
 
     ToReplica.Announce announcement(long now) {
@@ -129,8 +139,15 @@ final class Leader {
 
     void committed(Command command, Outcome outcome, long now) {
         boolean advanced = outcome instanceof Outcome.ChainAdvanced;
+        if (command instanceof Command.RegisterBlock post && log.state().continuesBurst(post, outcome)) {
+            List<String> through = post.feeds().isEmpty()
+                    ? feeds.liveNames(null)
+                    : post.feeds().subList(0, 1);
+            branchTimer.posted(post.block().hash(), advanced, through, now);
+        }
         switch (command) {
             case Command.RegisterBlock _, Command.EndBranch _ when advanced -> blockRegistered(now);
+            case Command.BeginRewind _ when advanced && log.chain().rewind() == null -> blockRegistered(now);
             case Command.ChooseTip choice when choice.term() == term -> choiceCommitted(advanced, now);
             case Command.StartTip start when start.term() == term -> startCommitted(now);
             case Command.ChangeRoster batch when batch.term() == term -> rosterLog.committed();
@@ -154,7 +171,7 @@ final class Leader {
 
     void advance(long now) {
         feeds.advance(now);
-        branchTimer.advance(now);
+        forkWatch.advance(now);
         crossing.advance(log.chain(), now);
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
@@ -193,10 +210,6 @@ final class Leader {
         return term;
     }
 
-    PublisherWatch publishers() {
-        return publishers;
-    }
-
     Fleet fleet() {
         return fleet;
     }
@@ -219,7 +232,8 @@ final class Leader {
                 fleet.counts().copies(),
                 publishers.stall(now),
                 fleet.slowZone(),
-                feeds.status());
+                feeds.status(),
+                branchTimer.awaitedFeeds(now));
     }
 
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {

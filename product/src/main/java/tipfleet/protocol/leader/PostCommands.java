@@ -1,8 +1,11 @@
 package tipfleet.protocol.leader;
 
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
@@ -27,7 +30,7 @@ final class PostCommands {
         }
     }
 
-    Command command(FromFeed.Register post, Chain chain, Collection<Member> replicas) {
+    Command command(FromFeed.Register post, Chain chain, Collection<Member> replicas, List<String> feeds) {
         if (post.rewind() != null) {
             return new Command.BeginRewind(post.block(), post.placement(), post.request(), post.rewind());
         }
@@ -37,16 +40,26 @@ final class PostCommands {
         return new Command.RegisterBlock(
                 post.block(),
                 placement,
-                maxAhead,
+                holdsTip(chain) ? Integer.MAX_VALUE : maxAhead,
                 stagingRoom(replicas),
                 edition,
                 post.request(),
                 post.checkedSettled(),
-                post.turn() != null);
+                post.turn() != null,
+                edition > 2 && (placement.mayWait() || chain.provisional() != null) ? feeds : List.of());
     }
 
     /**
-     * The bytes that a run of staged blocks may take. Every replica must hold the whole run beside its usual blocks, so
+     * Whether a provisional branch shares no successor with the head. The tip may be waiting for that branch, which waits for any post
+     * that is refused. So no post may wait for the tip.
+     */
+    private static boolean holdsTip(Chain chain) {
+        BlockInfo newest = chain.provisional() == null ? null : chain.known(chain.provisional());
+        return newest != null && Collections.disjoint(chain.successors(), chain.branch(chain.forkPoint(newest)));
+    }
+
+    /**
+     * The bytes that a run of staged blocks on the head may take. Every replica must hold the whole run beside its usual blocks, so
      * this is a tenth of the smallest budget: 32 full-size blocks of 7.5 GB.
      */
     private long stagingRoom(Collection<Member> replicas) {

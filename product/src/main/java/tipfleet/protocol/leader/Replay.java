@@ -2,6 +2,7 @@ package tipfleet.protocol.leader;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
@@ -11,6 +12,7 @@ import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.protocol.poll.TipId;
 
 /** The replicated state, and what this node learned by watching it change. */
 final class Replay {
@@ -23,9 +25,12 @@ final class Replay {
     private List<Registered> successors = List.of();
     private long tipOrder;
     private long behindSince = Timing.LONG_AGO;
+    private long forkWaitsSince = Timing.NEVER;
+    private long branchLeftSince = Timing.NEVER;
 
     Outcome apply(Command command, long now) {
         Chain before = chain();
+        TipId served = state.started();
         Outcome outcome = state.apply(command);
         if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event, var _)) {
             List<ChainEvent> events = new ArrayList<>(recentEvents);
@@ -36,11 +41,13 @@ final class Replay {
         } else if (chain().version() != before.version()) {
             startOver(now);
         }
+        timeForks(!Objects.equals(served, state.started()), now);
         return outcome;
     }
 
     void restore(ReplicatedState.Snapshot snapshot, long now) {
         state = new ReplicatedState(snapshot);
+        timeForks(false, now);
         startOver(now);
     }
 
@@ -78,6 +85,17 @@ final class Replay {
         }
         return new ChainUpdate.Events(
                 version, recentEvents.subList(recentEvents.size() - (int) missing, recentEvents.size()));
+    }
+
+    /** Since when the tip has had a fork to follow, or {@link Timing#NEVER}. No election resets it. */
+    long forkedSince() {
+        return Math.min(forkWaitsSince, branchLeftSince);
+    }
+
+    private void timeForks(boolean newTip, long now) {
+        long since = newTip ? now : Math.min(now, forkedSince());
+        branchLeftSince = state.servesLeftBranch() ? since : Timing.NEVER;
+        forkWaitsSince = state.waitingFork() == null ? Timing.NEVER : Math.min(now, forkWaitsSince);
     }
 
     private void startOver(long now) {

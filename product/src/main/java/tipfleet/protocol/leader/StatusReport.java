@@ -35,6 +35,11 @@ final class StatusReport {
                 })
                 .toList();
         return new FleetStatus(
-                state.chain(), tip, replicas, state.tooDeepFork(), leader == null ? null : leader.report(now));
+                state.chain(),
+                tip,
+                replicas,
+                state.isForkOverdue() ? null : state.tooDeepFork(),
+                state.isForkOverdue(),
+                leader == null ? null : leader.report(now));
     }
 }

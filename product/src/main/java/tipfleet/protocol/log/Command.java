@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.PostRules;
@@ -32,6 +33,7 @@ public sealed interface Command {
      * @param request the feed's number for it, or 0
      * @param checkedSettled how many settled entries the feed had looked for the block in, if it said
      * @param inTurn whether it is a report on the head that named the present turn
+     * @param feeds the one that took the post, and then the others that were live. Empty unless the post may be part of a burst
      */
     record RegisterBlock(
             BlockInfo block,
@@ -41,10 +43,23 @@ public sealed interface Command {
             int edition,
             long request,
             @Nullable Long checkedSettled,
-            boolean inTurn)
+            boolean inTurn,
+            List<String> feeds)
             implements Command {
         public RegisterBlock {
             placement = Objects.requireNonNullElse(placement, PostTerms.HEAD);
+        }
+
+        public RegisterBlock(
+                BlockInfo block,
+                PostTerms placement,
+                int maxAhead,
+                long maxStagedBytes,
+                int edition,
+                long request,
+                @Nullable Long checkedSettled,
+                boolean inTurn) {
+            this(block, placement, maxAhead, maxStagedBytes, edition, request, checkedSettled, inTurn, List.of());
         }
 
         /** A post of release 0.4.0. */
@@ -59,6 +74,12 @@ public sealed interface Command {
 
     /** Makes that block the head, if it is still the newest provisional one. */
     record EndBranch(long term, Hash provisional) implements Command {}
+
+    /** Notes a fork that a feed could not take yet, unless the head has moved since. */
+    record OfferFork(ForkOffer offer) implements Command {}
+
+    /** Warns clients, if the tip has still not followed the fork with that block. */
+    record WarnOfFork(long term, Hash block) implements Command {}
 
     /** Notes whether a publisher reports on itself, so that a later leader misses its reports too. */
     record ExpectReports(long term, boolean expected) implements Command {}

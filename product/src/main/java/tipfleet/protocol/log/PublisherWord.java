@@ -1,12 +1,25 @@
 package tipfleet.protocol.log;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+
 /**
- * What the log remembers of the publishers' reports.
+ * What the log remembers of the publishers' posts and reports.
  *
  * @param lost whether the present alarm rests on a publisher's word
  * @param reportedHead the {@linkplain tipfleet.protocol.chain.Chain#headVersion version} of the last head that had a report with a turn
  * @param expectsReports whether a publisher has been reporting on itself
+ * @param burstFeeds the feeds that were live at the last post of a provisional branch
+ * @param offeredFork a block that a feed was asked to make the head, and could not yet
+ * @param overdue whether the present alarm stands only because a fork has waited too long
  */
-public record PublisherWord(boolean lost, long reportedHead, boolean expectsReports) {
-    public static final PublisherWord NONE = new PublisherWord(false, 0, false);
+public record PublisherWord(
+        boolean lost,
+        long reportedHead,
+        boolean expectsReports,
+        List<String> burstFeeds,
+        @Nullable BlockInfo offeredFork,
+        boolean overdue) {
+    public static final PublisherWord NONE = new PublisherWord(false, 0, false, List.of(), null, false);
 }

@@ -11,6 +11,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
@@ -23,6 +24,7 @@ import tipfleet.protocol.chain.RewindRules;
 import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.RosterTable;
 
@@ -47,6 +49,9 @@ public final class ReplicatedState {
     private long reportedHead;
     private boolean expectsReports;
     private boolean startIsHidden;
+    private List<String> burstFeeds;
+    private @Nullable BlockInfo offeredFork;
+    private boolean overdue;
 
     /**
      * The state as a value.
@@ -109,6 +114,9 @@ public final class ReplicatedState {
         reportedHead = snapshot.word().reportedHead();
         expectsReports = snapshot.word().expectsReports();
         startIsHidden = snapshot.startIsHidden();
+        burstFeeds = snapshot.word().burstFeeds();
+        offeredFork = snapshot.word().offeredFork();
+        overdue = snapshot.word().overdue();
     }
 
     public Snapshot snapshot() {
@@ -121,16 +129,16 @@ public final class ReplicatedState {
                 tooDeepFork,
                 startedTip,
                 leavesDeadBranch,
-                new PublisherWord(lost, reportedHead, expectsReports),
+                new PublisherWord(lost, reportedHead, expectsReports, burstFeeds, offeredFork, overdue),
                 startIsHidden);
     }
 
     public Outcome apply(Command command) {
         boolean wasAlarmed = isAlarmed();
         Outcome outcome = carryOut(command);
-        leavesDeadBranch =
-                wasAlarmed && tooDeepFork == null && (isOffHeadsBranch(startedTip) || isOffHeadsBranch(chain.tip()));
+        leavesDeadBranch = (wasAlarmed || overdue) && tooDeepFork == null && servesLeftBranch();
         lost &= isAlarmed();
+        overdue &= isAlarmed();
         return outcome;
     }
 
@@ -139,6 +147,8 @@ public final class ReplicatedState {
             case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> begin(begin.term()));
             case Command.RegisterBlock register -> register(register);
             case Command.EndBranch end -> endBranch(end);
+            case Command.OfferFork(ForkOffer offer) -> applyIf(isNews(offer), () -> offeredFork = offer.block());
+            case Command.WarnOfFork warning -> warn(warning);
             case Command.ExpectReports note -> applyIf(note.term() == term, () -> expectsReports = note.expected());
             case Command.ChooseTip choice -> isCurrent(choice) ? advance(choice.move()) : new Outcome.Ignored();
             case Command.StartTip start -> applyIf(start.term() == term && start.epoch() == chain.epoch(), this::start);
@@ -208,6 +218,41 @@ public final class ReplicatedState {
         return expectsReports;
     }
 
+    public List<String> burstFeeds() {
+        return burstFeeds;
+    }
+
+    /** Whether logging it would change anything. */
+    public boolean isNews(ForkOffer offer) {
+        return chain.level() >= FeatureLevel.TWO && offeredFork == null && offer.headMovedAt() == chain.headMovedAt();
+    }
+
+    /** A block of another branch that was posted to be the head, and is not yet. */
+    public @Nullable BlockInfo waitingFork() {
+        Hash provisional = chain.provisional();
+        return provisional == null ? offeredFork : chain.known(provisional);
+    }
+
+    /** That, or else the head if it has left the branch that is served. Nothing is served during a rewind. */
+    public @Nullable BlockInfo unfollowedFork() {
+        BlockInfo waiting = waitingFork();
+        if (chain.rewind() != null) {
+            return null;
+        }
+        return waiting == null && servesLeftBranch()
+                ? chain.headBranch().getLast().block()
+                : waiting;
+    }
+
+    /** Whether clients are warned only because a fork has waited too long. */
+    public boolean isForkOverdue() {
+        return overdue;
+    }
+
+    public boolean servesLeftBranch() {
+        return isOffHeadsBranch(startedTip) || isOffHeadsBranch(chain.tip());
+    }
+
     public LedgerStatus ledgerStatus() {
         return LedgerStatus.of(isAlarmed(), lost);
     }
@@ -218,8 +263,38 @@ public final class ReplicatedState {
     }
 
     private boolean isOffHeadsBranch(@Nullable Tip tip) {
+        // A long step may have made the last tip final.
         return tip != null
+                && (chain.level() < FeatureLevel.TWO || !isFinal(tip.block()))
                 && chain.headBranch().stream().noneMatch(entry -> entry.block().equals(tip.block()));
+    }
+
+    private boolean isFinal(BlockInfo block) {
+        return chain.find(block.hash()) == null
+                && chain.recentSettled().stream()
+                        .anyMatch(entry -> !entry.abandoned() && entry.block().equals(block));
+    }
+
+    private Outcome warn(Command.WarnOfFork warning) {
+        BlockInfo fork = unfollowedFork();
+        return applyIf(
+                warning.term() == term && fork != null && fork.hash().equals(warning.block()) && !isAlarmed(), () -> {
+                    tooDeepFork = waitingFork();
+                    overdue = true;
+                });
+    }
+
+    /** The ledger stands on the head. */
+    private void follow() {
+        tooDeepFork = null;
+        offeredFork = null;
+    }
+
+    /** The ledger is said to stand on a block that the tip cannot reach. A warning does not revive a word that a new head has ended. */
+    private void leave(BlockInfo block, boolean onPublishersWord) {
+        lost = onPublishersWord || (lost && tooDeepFork != null);
+        tooDeepFork = block;
+        overdue = false;
     }
 
     private TipId chosen() {
@@ -236,6 +311,7 @@ public final class ReplicatedState {
         int generation = Terms.generation(next);
         if (generation > Terms.generation(term)) {
             tooDeepFork = chain.rewind() == null ? tooDeepFork : null;
+            offeredFork = chain.rewind() == null ? offeredFork : null;
             chain = chain.inGeneration(generation);
             roster.beginGeneration(generation);
         }
@@ -266,22 +342,29 @@ public final class ReplicatedState {
         boolean wasLost = lost && tooDeepFork != null;
         if (said != null && verdict == Verdict.KNOWN && mayBeLate(register) && (said == LedgerStatus.LOST) != wasLost) {
             return new Outcome.NotRegistered(Verdict.HEAD_MOVED);
+        } else if (said == LedgerStatus.FOLLOWED) {
+            follow();
         } else if (said != null) {
-            // A warning does not revive a word that a new head has ended.
-            lost = said == LedgerStatus.LOST || (lost && (said == LedgerStatus.FOLLOWED || tooDeepFork != null));
-            tooDeepFork = said == LedgerStatus.FOLLOWED ? null : block;
+            leave(block, said == LedgerStatus.LOST);
         }
         Outcome outcome = new Outcome.NotRegistered(verdict);
         if (verdict == Verdict.REGISTERED) {
             outcome = advance(rules.event(chain, block, placement));
         } else if ((said != null && chain.provisional() != null) || (wasLost && said == LedgerStatus.FOLLOWED)) {
-            // This cancels a provisional branch, whose timer would end the alarm. And a late word that the ledger is
-            // lost now names an old order.
-            outcome = advance(
-                    new ChainEvent.HeadReturned(chain.headBranch().getLast().hash()), verdict);
+            outcome = renewHead(verdict);
+        }
+        if (continuesBurst(register, outcome)) {
+            burstFeeds = register.feeds();
         }
         reportedHead = said != null && register.inTurn() && rules.edition() > 1 ? chain.headVersion() : reportedHead;
         return outcome;
+    }
+
+    /** Whether the post that has just been applied was accepted, and is of the provisional branch. */
+    public boolean continuesBurst(Command.RegisterBlock post, Outcome outcome) {
+        return chain.isOnProvisionalBranch(post.block())
+                && (outcome instanceof Outcome.ChainAdvanced
+                        || outcome.equals(new Outcome.NotRegistered(Verdict.KNOWN)));
     }
 
     /** A word that names neither a turn nor an order may be older than a report that did, and must not undo it. */
@@ -292,8 +375,10 @@ public final class ReplicatedState {
     private Outcome beginRewind(Command.BeginRewind begin) {
         Verdict verdict = RewindRules.judge(chain, begin.end(), begin.placement(), begin.rewind());
         if (verdict == Verdict.FORK_TOO_DEEP) {
-            lost = begin.placement().current() || (lost && tooDeepFork != null);
-            tooDeepFork = begin.end();
+            leave(begin.end(), begin.placement().current());
+            if (chain.provisional() != null && chain.level() >= FeatureLevel.TWO) {
+                return renewHead(verdict);
+            }
         }
         RewindRequest.Secured secured = begin.rewind().secured();
         if (verdict != Verdict.REGISTERED || secured == null) {
@@ -308,12 +393,17 @@ public final class ReplicatedState {
                 secured.cut())));
     }
 
+    /** Cancels a provisional branch, whose timer would end the alarm. And a late word on the head now names an old order. */
+    private Outcome renewHead(Verdict verdict) {
+        return advance(new ChainEvent.HeadReturned(chain.headBranch().getLast().hash()), verdict);
+    }
+
     private Outcome endBranch(Command.EndBranch end) {
         Staged last = chain.findStaged(end.provisional());
         if (end.term() != term || last == null || !last.hash().equals(chain.provisional())) {
             return new Outcome.Ignored();
         }
-        tooDeepFork = null;
+        follow();
         return advance(new ChainEvent.BlockRegistered(last.block(), last.finality()));
     }
 

@@ -1,6 +1,7 @@
 package tipfleet.protocol.message;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
@@ -24,14 +25,29 @@ public sealed interface FromFeed {
      * @param awaited the digests of the blocks whose posts wait for a second copy
      * @param holdsBranch whether more of the provisional branch may be on its way through this feed
      * @param publishers what publishers have said of themselves since the last heartbeat
+     * @param posts absent before release 0.8.0
      */
     record Heartbeat(
             List<Hash> digests,
             @Nullable NodeReport report,
             List<Hash> awaited,
             boolean holdsBranch,
-            List<PublisherReport> publishers)
+            List<PublisherReport> publishers,
+            PostNews posts)
             implements FromFeed {
+        public Heartbeat {
+            posts = Objects.requireNonNullElse(posts, PostNews.NONE);
+        }
+
+        public Heartbeat(
+                List<Hash> digests,
+                @Nullable NodeReport report,
+                List<Hash> awaited,
+                boolean holdsBranch,
+                List<PublisherReport> publishers) {
+            this(digests, report, awaited, holdsBranch, publishers, PostNews.NONE);
+        }
+
         public Heartbeat(List<Hash> digests) {
             this(digests, null, List.of(), false, List.of());
         }

@@ -3,45 +3,68 @@ package tipfleet.ingest.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.GrowingChain;
 
 class ArrivalsTest {
-    private static final Hash BLOCK = new Hash(1, 0, 0, 0);
+    private final GrowingChain ledger = new GrowingChain(8);
+    private final BlockInfo half = ledger.childOf(ledger.add(null));
+    private final Chain chain = ledger.get().apply(new ChainEvent.BlockStaged(half, Finality.NONE, true));
 
     private long now;
     private final Arrivals arrivals = new Arrivals(() -> now);
 
     @Test
     void aBranchIsHeldFromItsFirst202AndNotFromARepeat() {
-        arrivals.answered(BLOCK, false);
+        arrivals.accepted(half.hash());
         now += SECOND;
-        arrivals.answered(BLOCK, true);
-        now += SECOND;
-        arrivals.answered(BLOCK, true);
-        assertThat(arrivals.holdBranch(BLOCK)).isTrue();
+        arrivals.accepted(half.hash());
+        assertThat(arrivals.holdBranch(chain)).isTrue();
 
         now += SECOND / 2;
-        assertThat(arrivals.holdBranch(BLOCK)).isFalse();
+        assertThat(arrivals.holdBranch(chain)).isFalse();
     }
 
     @Test
-    void aRetryHoldsItAfterALongTimeWithNoLeader() {
-        arrivals.answered(BLOCK, true);
+    void aPostThatBeginsAfterTheLastOfTheBranchHoldsItHoweverLateOrSlow() {
+        arrivals.branchPosted(false);
         now += 60 * SECOND;
-        arrivals.leaderFound();
-        arrivals.begin();
-        assertThat(arrivals.holdBranch(BLOCK)).isTrue();
-    }
-
-    @Test
-    void aSlowPostHoldsItButAStreamOfPostsDoesNot() {
-        arrivals.answered(BLOCK, true);
         try (var _ = arrivals.begin()) {
             now += 60 * SECOND;
-            arrivals.begin();
-            assertThat(arrivals.holdBranch(BLOCK)).isTrue();
+            assertThat(arrivals.holdBranch(chain)).isTrue();
         }
-        assertThat(arrivals.holdBranch(BLOCK)).isFalse();
+        assertThat(arrivals.holdBranch(chain)).isFalse();
+    }
+
+    @Test
+    void aRepeatHoldsNothingOnceItHasBeenRead() {
+        arrivals.begin().brings(List.of(half.header()));
+
+        assertThat(arrivals.holdBranch(chain)).isFalse();
+    }
+
+    @Test
+    void norDoesAPostThatWasStuckWhenTheBranchWentOn() {
+        arrivals.begin();
+        now += 5 * SECOND;
+        arrivals.branchPosted(false);
+
+        assertThat(arrivals.holdBranch(chain)).isFalse();
+    }
+
+    @Test
+    void theNextBlockSentAheadHoldsItUntilARepeat() {
+        arrivals.begin().brings(List.of(ledger.childOf(half).header()));
+        now += 5 * SECOND;
+        arrivals.branchPosted(false);
+        assertThat(arrivals.holdBranch(chain)).isTrue();
+
+        arrivals.branchPosted(true);
+        assertThat(arrivals.holdBranch(chain)).isFalse();
     }
 }

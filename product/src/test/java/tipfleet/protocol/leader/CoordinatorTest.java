@@ -24,6 +24,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.Peer;
@@ -38,6 +39,7 @@ import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.PublisherReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
@@ -50,6 +52,7 @@ import tipfleet.protocol.roster.Site;
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
     private static final long TERM = Terms.of(1, 1);
+    private static final FromFeed IDLE = new FromFeed.Heartbeat(List.of());
     private static final Endpoint PORT = new Endpoint("localhost", 1);
 
     private final Coordinator coordinator = new Coordinator(Policy.DEFAULT, this);
@@ -414,35 +417,94 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
-    void aLeaderThatHasHeardNobodyGivesAProvisionalBranchAWholePauseAgain() {
-        raiseLevel();
-        BlockInfo rival = ledger.childOf(serveNext());
-        serveNext();
-        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+    void aProvisionalBranchEndsOnItsFeedsWordThatNoPostIsArriving() {
+        BlockInfo rival = beginBurst();
 
-        pass(3 * SECOND);
-        pass(1_400 * MILLISECOND, first, second);
-        assertThat(chain().head().block()).isEqualTo(head);
+        beat(3 * SECOND, new FromFeed.Heartbeat(List.of(), null, List.of(), true, List.of()), feed);
 
-        pass(200 * MILLISECOND, first, second);
-        assertThat(chain().head().block()).isEqualTo(rival);
+        endsAfter(0, rival, feed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"silence", "refusal", "restart", "deafness"})
+    void aProvisionalBranchWaitsUntilItsFeedHasBeenWellForTenSeconds(String trouble) {
+        BlockInfo rival = beginBurst();
+        beat(SECOND, IDLE, feed);
+
+        switch (trouble) {
+            case "silence" -> pass(20 * SECOND, first, second);
+            case "restart" -> subscribe(feed, 1);
+            default ->
+                fromFeed(
+                        feed,
+                        news(new PostNews(
+                                0, trouble.equals("refusal"), trouble.equals("deafness") ? SECOND : 0, null)));
+        }
+
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
+        endsAfter(10 * SECOND, rival, feed);
     }
 
     @Test
-    void aProvisionalBranchWaitsForAFeedThatHoldsItButNotForOneThatHasDied() {
-        raiseLevel();
-        BlockInfo rival = ledger.childOf(serveNext());
-        serveNext();
+    void soItDoesAfterTheLeaderHasHeardNobody() {
+        BlockInfo rival = beginBurst();
+
+        pass(3 * SECOND);
+
+        endsAfter(10 * SECOND, rival, feed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherFeedThatDiesInABurstHoldsItUntilARepeat(boolean withTheLeader) {
+        Inbox<ToFeed> other = otherFeed();
+        BlockInfo rival = beginBurst();
+        fromFeed(other, IDLE);
+        if (withTheLeader) {
+            coordinator.elected(++term);
+            settle();
+            subscribe(feed, 1);
+        }
+        beat(20 * SECOND, IDLE, feed);
+
         fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
 
-        for (int beats = 0; beats < 10; beats++) {
-            fromFeed(feed, new FromFeed.Heartbeat(List.of(), null, List.of(), true, List.of()));
-            pass(300 * MILLISECOND, first, second);
-        }
-        assertThat(chain().head().block()).isEqualTo(head);
+        endsAfter(1_500 * MILLISECOND, rival, feed);
+    }
 
-        pass(SECOND, first, second);
-        assertThat(chain().head().block()).isEqualTo(rival);
+    @Test
+    void aFeedThatFellSilentJustBeforeABurstHoldsNothing() {
+        otherFeed();
+
+        endsAfter(1_500 * MILLISECOND, beginBurst(), feed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"provisional", "head", "offered"})
+    void clientsAreWarnedOfAForkFromThirtySecondsOnUntilItIsServed(String standing) {
+        BlockInfo rival = rivalOfTheTip();
+        fromFeed(
+                feed,
+                switch (standing) {
+                    case "provisional" -> new FromFeed.Register(rival, PostTerms.PLAIN);
+                    case "head" -> new FromFeed.Register(rival);
+                    default -> news(new PostNews(0, true, 0, new ForkOffer(rival, chain().headMovedAt())));
+                });
+
+        pass(29 * SECOND, first, second);
+        assertThat(first.lastGrant().forkTooDeep()).isFalse();
+        pass(2 * SECOND, first, second);
+        assertThat(first.lastGrant().forkTooDeep()).isTrue();
+        assertThat(first.lastGrant().ledgerLost()).isFalse();
+
+        fromFeed(feed, new FromFeed.Register(rival));
+        assertThat(coordinator.status(now).forkOverdue()).isTrue();
+        first.holdAll();
+        second.holdAll();
+        storeRecord();
+        pass(200 * MILLISECOND, first, second);
+        assertThat(coordinator.status(now).forkOverdue()).isFalse();
+        assertThat(first.lastGrant().forkTooDeep()).isFalse();
     }
 
     @Test
@@ -643,6 +705,45 @@ class CoordinatorTest implements Effects {
         storeRecord();
         prove();
         return head;
+    }
+
+    private BlockInfo rivalOfTheTip() {
+        propose(term, new Command.RaiseLevel(term, FeatureLevel.TWO));
+        settle();
+        BlockInfo rival = ledger.childOf(serveNext());
+        serveNext();
+        return rival;
+    }
+
+    private BlockInfo beginBurst() {
+        BlockInfo rival = rivalOfTheTip();
+        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+        return rival;
+    }
+
+    private Inbox<ToFeed> otherFeed() {
+        Inbox<ToFeed> link = new Inbox<>();
+        coordinator.feedLinkOpened(link);
+        fromFeed(link, new FromFeed.Subscribe(new Peer("other", PORT, PORT), 2));
+        return link;
+    }
+
+    private static FromFeed news(PostNews posts) {
+        return new FromFeed.Heartbeat(List.of(), null, List.of(), false, List.of(), posts);
+    }
+
+    private void beat(long nanos, FromFeed heartbeat, Inbox<ToFeed> link) {
+        for (long end = now + nanos; now < end; ) {
+            pass(100 * MILLISECOND, first, second);
+            fromFeed(link, heartbeat);
+        }
+    }
+
+    private void endsAfter(long nanos, BlockInfo rival, Inbox<ToFeed> link) {
+        beat(nanos - 100 * MILLISECOND, IDLE, link);
+        assertThat(chain().head().block()).isEqualTo(head);
+        beat(200 * MILLISECOND, IDLE, link);
+        assertThat(chain().head().block()).isEqualTo(rival);
     }
 
     private void raiseLevel() {

@@ -6,7 +6,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.log.Command;
@@ -45,9 +48,22 @@ class PostCommandsTest {
         assertThat(command(terms).placement()).isEqualTo(terms);
     }
 
+    @Test
+    void aProvisionalBranchThatTheTipMayBeWaitingForIsNeverTooFarAhead() {
+        chain.add(first);
+        BlockInfo half = chain.childOf(first);
+        Chain forked = chain.get().apply(new ChainEvent.BlockStaged(half, Finality.NONE, true));
+
+        Command next = posts.command(
+                new FromFeed.Register(chain.childOf(half), PostTerms.PLAIN), forked, List.of(), List.of());
+
+        assertThat(((Command.RegisterBlock) next).maxAhead()).isEqualTo(Integer.MAX_VALUE);
+        assertThat(command(PostTerms.PLAIN).maxAhead()).isEqualTo(64);
+    }
+
     private Command.RegisterBlock command(PostTerms placement, Member... replicas) {
-        return (Command.RegisterBlock)
-                posts.command(new FromFeed.Register(chain.childOf(first), placement), chain.get(), List.of(replicas));
+        return (Command.RegisterBlock) posts.command(
+                new FromFeed.Register(chain.childOf(first), placement), chain.get(), List.of(replicas), List.of());
     }
 
     private static Member replica(ReplicaState state, long budgetBytes) {

@@ -45,7 +45,23 @@ class ProvisionalPostsTest extends PostedLog {
     }
 
     @Test
-    void orWhenNoMoreCanBeStaged() {
+    void lackOfRoomDoesNotEndIt() {
+        for (int i = 0; i < 40; i++) {
+            line.add(postChild(line.getLast()));
+        }
+        BlockInfo last = half;
+        while (chain().isHead(line.getLast().hash())) {
+            last = blocks.childOf(last);
+            assertThat(apply(new Command.RegisterBlock(last, PostTerms.PLAIN, 64, 1, edition, 0, null, false)))
+                    .isEqualTo(Verdict.REGISTERED);
+        }
+
+        assertThat(last.height()).isEqualTo(line.getLast().height() + 1);
+    }
+
+    @Test
+    void inTheLogOfTheLastReleaseItEndsWhenNoMoreCanBeStaged() {
+        edition = 2;
         for (int i = 0; i < 40; i++) {
             line.add(postChild(line.getLast()));
         }

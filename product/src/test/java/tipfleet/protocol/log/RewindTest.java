@@ -13,6 +13,7 @@ import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogHash;
@@ -61,6 +62,21 @@ class RewindTest extends PostedLog {
                         old.size(),
                         old.get(20).hash(),
                         null));
+    }
+
+    @Test
+    void aRefusedRewindCancelsAProvisionalBranch() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(30);
+        serve(blocks.childOf(old.getLast()), marks(35, 35));
+        BlockInfo rival = blocks.childOf(old.getLast());
+        post(rival, PostTerms.PLAIN);
+
+        assertThat(apply(request(line(old.get(5), 40), returning()))).isEqualTo(Verdict.FORK_TOO_DEEP);
+        state.apply(new Command.EndBranch(0, rival.hash()));
+
+        assertThat(chain().isHead(rival.hash())).isFalse();
+        assertThat(state.ledgerStatus()).isEqualTo(LedgerStatus.LOST);
     }
 
     @Test

@@ -1,0 +1,42 @@
+package tipfleet.protocol.leader;
+
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ForkOffer;
+import tipfleet.protocol.log.Command;
+
+/** Has clients warned when a fork was posted as the head and the tip has not followed, whatever holds it up. */
+final class ForkWatch {
+    private final long term;
+    private final Replay log;
+    private final Effects effects;
+
+    private long nextWarningAt = Timing.LONG_AGO;
+
+    ForkWatch(long term, Replay log, Effects effects) {
+        this.term = term;
+        this.log = log;
+        this.effects = effects;
+    }
+
+    void offered(@Nullable ForkOffer offer) {
+        if (offer != null && log.state().isNews(offer)) {
+            effects.propose(term, new Command.OfferFork(offer));
+        }
+    }
+
+    void advance(long now) {
+        if (now - log.forkedSince() < Timing.FORK_PATIENCE || now < nextWarningAt) {
+            return;
+        }
+        nextWarningAt = now + Timing.SECOND;
+        BlockInfo fork = log.state().unfollowedFork();
+        if (fork != null
+                && log.chain().level() >= FeatureLevel.TWO
+                && !log.state().ledgerStatus().warns()) {
+            effects.propose(term, new Command.WarnOfFork(term, fork.hash()));
+        }
+    }
+}
