@@ -603,6 +603,47 @@ paths:
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/ledger/blocks/{height}:
+    get:
+      operationId: getPublishedHeader
+      tags: [feed]
+      security: [token: []]
+      summary: A header of the tip's branch, even while queries are refused
+      parameters:
+        - {name: height, in: path, required: true, description: "A height, or first for the first block that was posted to the fleet.", schema: {type: string}}
+      responses:
+        '200':
+          description: The header, or null if there is none.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  block: {type: [object, 'null']}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/ledger/chain:
+    get:
+      operationId: getPublishedChain
+      tags: [feed]
+      security: [token: []]
+      summary: The chain id that recent blocks were posted with
+      responses:
+        '200':
+          description: The id, or null if they name none.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  chainId: {type: [string, 'null']}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/ledger/head:
     post:
       operationId: reportHead

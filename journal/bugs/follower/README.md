@@ -46,3 +46,5 @@
 - [A true and a phantom SELFDESTRUCT in one block stopped the follower](two-selfdestructs.md)
 - [A credit outside any transaction was missed for good](unseen-credit.md)
 - [After a deep rollback of anvil, the follower repeated `the node has no block`](anvil-gap-stops-rewind.md)
+- [The follower needed a serving replica to end a lost ledger](follower-needs-replicas.md)
+- [A return to a long abandoned branch was never followed](return-to-long-branch.md)

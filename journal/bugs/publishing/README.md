@@ -54,3 +54,12 @@
 - [A fork that the fleet could not follow raised no warning](unfollowed-fork-is-silent.md)
 - [An earlier provisional block ended a lost ledger](old-rival-ends-lost-ledger.md)
 - [`publish` raised `Ledger-Lost` for a fork that it then followed](publish-raises-ledger-lost.md)
+- [A deep block's 202 had one copy](deep-block-has-one-copy.md)
+- [A deep post went round the rules of an ordinary one](deep-post-skips-rules.md)
+- [Two publishers cancelled each other's rewind](rewinds-cancel-each-other.md)
+- [One damaged object blocked a rewind](bad-object-blocks-rewind.md)
+- [A head that was overtaken unserved lost its second copy](overtaken-head-has-one-copy.md)
+- [A refused file counted as a 202's second copy](refused-file-counts-as-copy.md)
+- [A return to the branch that a rewind left raised no alarm](return-gets-unknown-parent.md)
+- [During a rewind, a report of a lost ledger got 200 and was ignored](report-ignored-in-rewind.md)
+- [A repeated post got the wrong status](repeat-gets-wrong-status.md)

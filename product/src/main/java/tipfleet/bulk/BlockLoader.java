@@ -16,13 +16,13 @@ import tipfleet.bulk.BlockInput.Raw;
 import tipfleet.bulk.LoadedInput.Entry;
 import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockfile.BlockEncoder;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -145,7 +145,7 @@ final class BlockLoader {
             }
             Encoded encoded = jobs.compute(() -> encode(raw));
             ImportJobs.retrying(
-                    () -> new ArchivedBlocks(archive).stage(encoded.block(), Finality.NONE, ImportNotes.TIMEOUT));
+                    () -> new ArchivedBlocks(archive).stage(encoded.block(), StagedMark.PLAIN, ImportNotes.TIMEOUT));
             return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.stateFrom());
         }
 

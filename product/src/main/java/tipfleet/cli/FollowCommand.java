@@ -32,7 +32,7 @@ final class FollowCommand implements Callable<Integer> {
     @Option(
             names = "--replica",
             paramLabel = "URL",
-            description = "With --feed: a replica or their balancer, to check that the fleet holds the node's chain.")
+            description = "With --feed: a replica or their balancer, for what no feed can say about the fleet's chain.")
     private @Nullable URI replica;
 
     @Mixin

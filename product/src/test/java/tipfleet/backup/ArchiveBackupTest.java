@@ -22,7 +22,6 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
-import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Settled;
@@ -34,6 +33,7 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.RecoveryKeys;
+import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
@@ -395,7 +395,7 @@ class ArchiveBackupTest extends BackedUpFleet {
     @Test
     void aBlockThatWasOnlyStagedForARewindIsStillSoInTheCopy() throws IOException {
         BlockInfo staged =
-                new ArchivedBlocks(archive).stage(EncodedBlock.of(names.child(head, 3)), Finality.NONE, TIMEOUT);
+                new ArchivedBlocks(archive).stage(EncodedBlock.of(names.child(head, 3)), StagedMark.PLAIN, TIMEOUT);
 
         assertThat(backUp(source).losses()).isZero();
 

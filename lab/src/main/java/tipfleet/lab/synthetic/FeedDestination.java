@@ -12,6 +12,7 @@ import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.PostsAhead;
+import tipfleet.ingest.publish.Precondition;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.lab.load.Progress;
 import tipfleet.protocol.chain.Finality;
@@ -57,7 +58,7 @@ public final class FeedDestination implements Destination {
     public void postDeep(List<Block> branch) throws IOException, InterruptedException {
         DeepBranch deep = new DeepBranch(feed, feed.ledger());
         deep.add(branch.subList(0, branch.size() - 1));
-        deep.finish(branch.getLast(), Finality.NONE, true);
+        deep.finish(branch.getLast(), Finality.NONE, Precondition.NONE);
     }
 
     @Override

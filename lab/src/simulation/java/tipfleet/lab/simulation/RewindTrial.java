@@ -158,9 +158,6 @@ final class RewindTrial implements Trial {
             return new FromFeed.Register(
                     end,
                     PostTerms.returning(chain.head().hash(), chain.headVersion()),
-                    0,
-                    null,
-                    null,
                     new RewindRequest(
                             base,
                             false,

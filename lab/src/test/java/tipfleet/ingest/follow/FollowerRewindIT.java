@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -98,6 +99,43 @@ class FollowerRewindIT extends FollowerFixture {
                 .pollInterval(Duration.ofSeconds(1))
                 .until(this::alarms, said -> said.contains("roll it back below the gap"));
         proxy.script = anvil::answer;
+        answers().assertCatchesUp();
+    }
+
+    @Test
+    void aRestartedFollowerCrossesADeepForkWhileNoReplicaAnswers() throws Exception {
+        anvil = startAnvil("--slots-in-an-epoch", "10000");
+        startFleet(1);
+        anvil.mine(23, random);
+        try (Child _ = follow()) {
+            answers().awaitTip();
+        }
+        fleet.node("replica-0").kill();
+        replace(20, 21);
+
+        follow();
+
+        await().atMost(Child.PATIENCE)
+                .until(() -> feed.ledger().head().hash().toString().equals(anvil.headHash()));
+    }
+
+    @Test
+    void aReturnToALongBranchThatWasServedIsFollowed() throws Exception {
+        String[] options = {FIXED_GENESIS[0], FIXED_GENESIS[1], "--slots-in-an-epoch", "10000"};
+        anvil = startAnvil(options);
+        Anvil twin = startAnvil(options);
+        Stream.of(anvil, twin).forEach(node -> node.mine(3, new Random(2)));
+        startFleet(1);
+        replace(0, 45);
+        follow();
+        answers().awaitTip();
+        twin.mine(2, random);
+        proxy.script = twin::answer;
+        new FleetAnswers(answers().url(), twin, random).awaitTip();
+
+        anvil.mine(1, random);
+        proxy.script = anvil::answer;
+
         answers().assertCatchesUp();
     }
 

@@ -17,6 +17,9 @@ final class Arrivals {
     /** A post that has not moved for this long is stuck, as on a hung disk. */
     private static final long STUCK = 5 * Timing.SECOND;
 
+    /** Longer than a body may pause, or the archive may take over a block. */
+    private static final long GIVEN_UP = 30 * Timing.SECOND;
+
     /** One post. */
     final class Arrival implements AutoCloseable {
         private volatile long movedNanos = clock.getAsLong();
@@ -42,7 +45,8 @@ final class Arrivals {
         /** Whether an earlier post has yet to be judged, and so may be bringing this one's parent. */
         boolean followsAnother() {
             synchronized (Arrivals.this) {
-                return open.subList(0, open.indexOf(this)).stream().anyMatch(earlier -> !earlier.judged);
+                return open.subList(0, open.indexOf(this)).stream()
+                        .anyMatch(earlier -> !earlier.judged && clock.getAsLong() - earlier.movedNanos < GIVEN_UP);
             }
         }
 

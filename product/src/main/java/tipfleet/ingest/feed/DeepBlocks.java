@@ -7,7 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
@@ -20,10 +24,12 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.StagedMark;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.EncodedBlock;
 
 /**
- * The blocks of branches that would replace one head by a rewind. They go straight to the archive, since no replica has room to be the
+ * The blocks of branches that would replace one head by a rewind. They go to the archive and to {@link RewindCopies}, since no replica has room to be the
  * second copy of so many. So any feed can trace a branch, and what this one remembers only spares it reads. Safe for any thread.
  */
 final class DeepBlocks {
@@ -44,9 +50,26 @@ final class DeepBlocks {
     private final ArchivedBlocks archive;
     private final OldBlocks oldBlocks;
     private final Spool spool;
+    private final RewindCopies copies;
+    private final ArchiveMender mender;
     private final Map<Hash, BlockInfo> unserved = new ConcurrentHashMap<>();
+    private final Map<Hash, StagedMark> stored = new ConcurrentHashMap<>();
+    private final Map<Hash, Finality> marks = new ConcurrentHashMap<>();
+    private final Map<Hash, Hash> bases = new ConcurrentHashMap<>();
+    private final Set<BlockInfo> sound = ConcurrentHashMap.newKeySet();
+    private final Set<BlockInfo> withParity = ConcurrentHashMap.newKeySet();
+    private final Set<Hash> neverServed = ConcurrentHashMap.newKeySet();
+    private final SoughtBlocks sought = new SoughtBlocks();
 
-    DeepBlocks(Hash head, ArchivedBlocks archive, OldBlocks oldBlocks, Spool spool) {
+    DeepBlocks(
+            Hash head,
+            ArchivedBlocks archive,
+            OldBlocks oldBlocks,
+            Spool spool,
+            RewindCopies copies,
+            ArchiveMender mender) {
+        this.copies = copies;
+        this.mender = mender;
         this.head = head;
         this.archive = archive;
         this.oldBlocks = oldBlocks;
@@ -57,19 +80,50 @@ final class DeepBlocks {
         return head;
     }
 
-    /** Takes a block that has never been served. */
-    void store(EncodedBlock file, Finality given) throws IOException {
-        BlockInfo block = file.info();
+    /** Gives two copies to blocks that have never been served. Throws the {@link ApiException} to answer with. */
+    void store(List<EncodedBlock> line, Function<BlockInfo, StagedMark> given)
+            throws IOException, InterruptedException {
         if (unserved.size() > MAX_BRANCH) {
-            unserved.clear();
+            Stream.of(unserved, stored, marks, bases).forEach(Map::clear);
+            neverServed.clear();
         }
-        if (!block.equals(unserved.get(block.hash()))) {
-            unserved.put(block.hash(), archive.stage(file, given, TIMEOUT));
-        }
+        List<EncodedBlock> fresh = line.stream()
+                .filter(file -> !isStored(file.info(), given.apply(file.info())))
+                .toList();
+        Parallel.forEach(fresh, READS_AT_ONCE, file -> requireNoOtherContent(file.info()));
+        copies.keep(fresh);
+        Parallel.forEach(fresh, line.size(), file -> {
+            StagedMark mark = given.apply(file.info());
+            Hash hash = file.info().hash();
+            unserved.put(hash, archive.stage(file, mark, TIMEOUT));
+            stored.put(hash, mark);
+            sought.found(hash);
+        });
     }
 
-    boolean isArchived(Hash block) throws IOException {
-        return unserved.containsKey(block) || !archive.versions(block, TIMEOUT).isEmpty();
+    /** The block of the tip's branch that this one descends from, or null if that is unknown. */
+    @Nullable
+    Hash baseOf(BlockInfo block, Chain chain) throws IOException, InterruptedException {
+        Hash base = bases.get(block.parent());
+        if (base == null) {
+            BlockInfo traced = trace(block, chain).base();
+            if (traced == null) {
+                return null;
+            }
+            base = traced.hash();
+        }
+        bases.put(block.hash(), base);
+        return base;
+    }
+
+    /** Whether it or its parent was staged by {@code head=false}, at any feed. */
+    boolean endsStagedRun(BlockInfo block, Chain chain) throws IOException {
+        BlockInfo parent = block.parent().equals(bases.get(block.hash())) ? null : unserved(block.parent(), chain);
+        return awaitsHead(block) || (parent != null && awaitsHead(parent));
+    }
+
+    SoughtBlocks sought() {
+        return sought;
     }
 
     /** Follows a block's parents down to the tip's branch. */
@@ -91,36 +145,84 @@ final class DeepBlocks {
                 return new Branch(parent, line.reversed(), returns);
             }
             returns |= served != null;
+            if (served == null && parent != null) {
+                neverServed.add(hash);
+            }
             block = parent;
         }
         return new Branch(null, line.reversed(), returns);
     }
 
-    /** The marks that a child of the line's last block inherits from the line. */
-    Finality marksOf(List<BlockInfo> line, Chain chain) throws IOException {
-        Finality marks = Finality.NONE;
-        for (Finality given : Parallel.map(
-                line,
+    /** The marks that each block was first accepted with. If the last has none, it gets those given. */
+    List<Finality> marksOf(List<BlockInfo> line, Finality given, Chain chain) throws IOException {
+        return Parallel.map(line, READS_AT_ONCE, block -> {
+            if (chain.findStaged(block.hash()) != null || chain.find(block.hash()) != null) {
+                return chain.finalityOf(block.hash());
+            }
+            if (!marks.containsKey(block.hash())) {
+                archive.stagedMark(block.hash(), block.digest(), TIMEOUT)
+                        .filter(mark -> !mark.unconfirmed())
+                        .ifPresent(mark -> marks.put(block.hash(), mark.finality()));
+            }
+            Finality first = marks.getOrDefault(block.hash(), Finality.NONE);
+            return first.equals(Finality.NONE) && block.equals(line.getLast()) ? given : first;
+        });
+    }
+
+    /** Reads back each block that it has not read lately, and returns those of which it finds no sound copy. */
+    List<BlockInfo> readBack(List<BlockInfo> blocks) throws IOException {
+        return Parallel.filter(
+                blocks.stream().filter(Predicate.not(sound::contains)).toList(), READS_AT_ONCE, block -> {
+                    if (!mender.makeSound(block)) {
+
+                        return true;
+                    }
+                    sought.found(block.hash());
+                    sound.add(block);
+                    return false;
+                });
+    }
+
+    void addParity(List<BlockInfo> givenUp) throws IOException {
+        List<BlockInfo> bare =
+                givenUp.stream().filter(Predicate.not(withParity::contains)).toList();
+        if (!bare.isEmpty()) {
+            mender.addParity(bare);
+            withParity.addAll(bare);
+        }
+    }
+
+    void forgetReadings() {
+        sound.clear();
+        withParity.clear();
+    }
+
+    private boolean isStored(BlockInfo block, StagedMark mark) {
+        return copies.has(block) && block.equals(unserved.get(block.hash())) && mark.equals(stored.get(block.hash()));
+    }
+
+    private boolean awaitsHead(BlockInfo block) throws IOException {
+        return archive.stagedMark(block.hash(), block.digest(), TIMEOUT)
+                .filter(StagedMark::awaitsHead)
+                .isPresent();
+    }
+
+    private void requireNoOtherContent(BlockInfo block) throws IOException {
+        List<ArchivedBlocks.Version> confirmed = confirmed(block.hash(), archive.versions(block.hash(), TIMEOUT));
+        if (!confirmed.isEmpty()
+                && confirmed.stream().noneMatch(version -> version.digest().equals(block.digest()))) {
+            throw PostRefusals.conflicting(block);
+        }
+    }
+
+    private List<ArchivedBlocks.Version> confirmed(Hash hash, List<ArchivedBlocks.Version> versions)
+            throws IOException {
+        return Parallel.filter(
+                versions,
                 READS_AT_ONCE,
-                block -> chain.finalityOf(block.hash()).inheriting(archive.stagedFinality(block, TIMEOUT)))) {
-            marks = given.inheriting(marks);
-        }
-        return marks;
-    }
-
-    /** Throws unless the archive has a sound copy of each. */
-    void readBack(List<BlockInfo> blocks) throws IOException {
-        Parallel.forEach(blocks, READS_AT_ONCE, this::readBack);
-    }
-
-    private void readBack(BlockInfo block) throws IOException {
-        if (spool.has(block)) {
-            archive.mend(block, spool.path(block), TIMEOUT);
-        } else if (!archive.isSound(block, TIMEOUT)) {
-            unserved.remove(block.hash());
-            throw new IOException("it has no sound copy of block %d, %s; if that lasts, post it again"
-                    .formatted(block.height(), block.hash()));
-        }
+                version -> archive.stagedMark(hash, version.digest(), TIMEOUT)
+                        .filter(mark -> !mark.unconfirmed())
+                        .isPresent());
     }
 
     private OldBlocks.@Nullable Stored served(Hash hash, Chain chain) throws InterruptedException {
@@ -135,7 +237,7 @@ final class DeepBlocks {
                 return OldBlocks.Stored.of(entry.block(), entry.abandoned());
             }
         }
-        return unserved.containsKey(hash)
+        return stored.containsKey(hash) || neverServed.contains(hash)
                 ? null
                 : oldBlocks.lookUp(hash, chain).await().orElse(null);
     }
@@ -144,6 +246,7 @@ final class DeepBlocks {
     private @Nullable BlockInfo unserved(Hash hash, Chain chain) throws IOException {
         BlockInfo known = unserved.containsKey(hash) ? unserved.get(hash) : chain.known(hash);
         List<ArchivedBlocks.Version> versions = known == null ? archive.versions(hash, TIMEOUT) : List.of();
+        versions = versions.size() > 1 ? confirmed(hash, versions) : versions;
         if (versions.size() != 1) {
             return known;
         }
@@ -152,6 +255,9 @@ final class DeepBlocks {
             BlockInfo block = archive.describe(hash, versions.getFirst(), draft, TIMEOUT);
             unserved.put(hash, block);
             return block;
+        } catch (DamagedFileException e) {
+
+            return null;
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -18,6 +18,9 @@ final class Fates {
     /** @param status null if the chain has no entry for the block */
     private record Reading(Chain chain, @Nullable Status status) {}
 
+    /** A chosen tip is served within this time, as a rule. It is less than the silence after which a publisher asks another feed. */
+    private static final Duration NEXT_START = Duration.ofMillis(400);
+
     private final Registrar registrar;
     private final OldBlocks oldBlocks;
 
@@ -27,12 +30,18 @@ final class Fates {
     }
 
     /** The status of a block that has just been accepted. One that the tip may still come to is not waited for. */
-    Status now(BlockInfo block) throws InterruptedException {
+    Status now(BlockInfo block, boolean repeat) throws InterruptedException {
         Chain chain = registrar.lastKnown();
         if (chain.findStaged(block.hash()) != null) {
             return Status.STAGED;
         }
-        return chain.find(block.hash()) != null ? Status.ACCEPTED : await(block, Registrar.PATIENCE);
+        if (chain.find(block.hash()) == null) {
+            return await(block, Registrar.PATIENCE);
+        }
+        Reading reading = repeat && read(block, chain) != null
+                ? registrar.awaitServed(NEXT_START, seen -> read(block, seen))
+                : null;
+        return reading == null || reading.status() == null ? Status.ACCEPTED : reading.status();
     }
 
     /** Returns {@code TIP} or {@code ABANDONED}, or throws the 503 to answer with. */
@@ -62,7 +71,7 @@ final class Fates {
             Dropped dropped = chain.findDropped(block.hash());
             return new Reading(chain, dropped != null && dropped.is(block) ? Status.ABANDONED : null);
         } else if (entry == null) {
-            return chain.recentSettled().stream()
+            return chain.recentSettled().reversed().stream()
                     .filter(settled -> settled.block().equals(block))
                     .findFirst()
                     .map(settled -> new Reading(chain, settled.abandoned() ? Status.ABANDONED : Status.TIP))

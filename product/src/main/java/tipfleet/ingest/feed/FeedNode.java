@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +66,7 @@ public final class FeedNode implements AutoCloseable {
     private void open(FeedSettings settings, Network network, ObjectStore archive) throws IOException {
         DataDirectory data = resources.add(network.openData(settings.data(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
+        Spool deepSpool = new Spool(data.resolve("deep"), System::nanoTime);
         // Release 0.4.0 kept there what it had seen of the chain, which the archive's records have replaced.
         Files.deleteIfExists(data.resolve("memory"));
         int relayPort = Ports.relay(settings.port());
@@ -74,7 +76,7 @@ public final class FeedNode implements AutoCloseable {
                         network.advertised(settings.port()),
                         network.advertised(relayPort),
                         network.zone()),
-                spool::unserved,
+                spool,
                 new Arrivals(System::nanoTime));
         Relay relay = resources.add(
                 Relay.start(network, relayPort, eventLoop("relay").next(), new SpoolFiles(spool), metrics));
@@ -87,20 +89,25 @@ public final class FeedNode implements AutoCloseable {
         resources.add(new BackgroundLoop("indexer", new HashIndexer(registrar, hashes)::round));
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, hashes, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
-        Rewinds rewinds = resources.add(new Rewinds(registrar, archive, oldBlocks, spool));
+        RewindCopies copies = new RewindCopies(deepSpool, data.resolve("deep").resolve("plan"), archive, registrar);
+        resources.add(new BackgroundLoop("rewind-copies", copies::round));
+        ArchiveMender mender = new ArchiveMender(archive, List.of(spool, deepSpool), relay, registrar);
+        Rewinds rewinds = resources.add(new Rewinds(registrar, archive, oldBlocks, spool, copies, mender));
         resources.add(new BackgroundLoop("rewinds", rewinds::round));
         Intake intake = new Intake(registrar, oldBlocks, spool, relay, rewinds);
         SpoolArchiver archiver = new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current);
         resources.add(new BackgroundLoop("archiver", archiver::round));
         Runnable heartbeat = () -> {
             network.fleetReached(registrar.lastKnown().level());
-            registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
+            registrar.heartbeat(new NodeReport(
+                    Release.VERSION, 0, 0, archiver.backlog(), 0, rewinds.lost(registrar.lastKnown()), null, null));
         };
         PendingBlocks pending = new PendingBlocks(archive, registrar, spool);
         resources.add(new BackgroundLoop("pending", pending::round));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver, hashes);
 
+        PublishedBlocks published = new PublishedBlocks(registrar, spool, archive);
         ApiServer api = resources.add(ApiServer.bind(network, settings.port()));
         api.route(
                         "POST",
@@ -118,11 +125,9 @@ public final class FeedNode implements AutoCloseable {
                     call.allowOnlyParameters();
                     call.respondJson(200, ledger(registrar, spool));
                 })
-                .route(
-                        "GET",
-                        "/v1/ledger/accounts/*",
-                        Set.of(PUBLISHER),
-                        new PublishedAccounts(registrar, spool, new ArchivedBlocks(archive))::answer)
+                .route("GET", "/v1/ledger/accounts/*", Set.of(PUBLISHER), published::accounts)
+                .route("GET", "/v1/ledger/blocks/*", Set.of(PUBLISHER), published::header)
+                .route("GET", "/v1/ledger/chain", Set.of(PUBLISHER), published::chainName)
                 .route("POST", "/v1/ledger/head", Set.of(PUBLISHER), call -> HeadReports.take(call, registrar))
                 .route(
                         "POST",

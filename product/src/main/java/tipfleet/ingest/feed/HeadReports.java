@@ -40,7 +40,9 @@ final class HeadReports {
         }
         Chain chain = registrar.awaitChain();
         Registered head = chain.head();
-        if (head == null || !head.hash().equals(report.head())) {
+        if (chain.rewind() != null) {
+            throw PostRefusals.rewinding();
+        } else if (head == null || !head.hash().equals(report.head())) {
             throw new ApiException(
                     409, "head_moved", report.head() + " is not the head; read /v1/ledger, and decide again");
         }
@@ -49,6 +51,9 @@ final class HeadReports {
         if (registrar.register(List.of(post)).getFirst().verdict() == Verdict.HEAD_MOVED) {
             throw new ApiException(
                     409, "turn_over", "the report does not name the present turn; read /v1/ledger, and decide again");
+        } else if (registrar.lastKnown().rewind() != null) {
+            // The log takes no word during a rewind.
+            throw PostRefusals.rewinding();
         }
         call.respondJson(200, report);
     }

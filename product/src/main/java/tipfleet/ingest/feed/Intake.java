@@ -59,8 +59,9 @@ final class Intake {
      * A line of blocks, as the fleet knows them.
      *
      * @param deep the last one's status, if they went to the archive for a rewind
+     * @param repeat whether the last one was spent already
      */
-    record Accepted(List<BlockInfo> line, Receipt.@Nullable Status deep) {}
+    record Accepted(List<BlockInfo> line, Receipt.@Nullable Status deep, boolean repeat) {}
 
     private final Registrar registrar;
     private final OldBlocks oldBlocks;
@@ -119,11 +120,12 @@ final class Intake {
             throw PostRefusals.of(Verdict.WRONG_MARKS, line.getLast().file().info(), chain);
         }
         Rewind rewind = chain.rewind();
-        if (rewind != null && chain.known(line.getLast().block().hash()) == null) {
+        if (rewind != null
+                && (placement.current() || chain.known(line.getLast().block().hash()) == null)) {
             if (!rewind.end().equals(line.getLast().file().info())) {
                 throw PostRefusals.rewinding();
             }
-            return new Accepted(List.of(rewind.end()), Receipt.Status.ACCEPTED);
+            return new Accepted(List.of(rewind.end()), Receipt.Status.ACCEPTED, true);
         }
         List<Prepared> blocks = Parallel.mapAll(line, block -> prepare(block, chain));
         if (mayBeAncestorOfFirstBlock(blocks.getFirst(), chain)) {
@@ -137,11 +139,11 @@ final class Intake {
         if (rewind == null
                 && chain.tip() != null
                 && blocks.getLast().standing() == Standing.UNSERVED
-                && (query.rewind() || rewinds.isExpected(known.getFirst(), chain))) {
-            return new Accepted(known, rewinds.accept(unserved, query, chain));
+                && (query.rewind() || rewinds.isExpected(known.getFirst(), placement, chain))) {
+            return new Accepted(known, rewinds.accept(unserved, query, chain, arrival), false);
         }
         place(blocks, placement, chain);
-        return new Accepted(known, null);
+        return new Accepted(known, null, chain.wasSpent(known.getLast().hash()));
     }
 
     private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
@@ -154,10 +156,8 @@ final class Intake {
             }
         }
         ToFeed.Judged refusal = storeAndRegister(blocks, posts);
-        if (refusal != null && !placement.staged() && !refusal.block().equals(last) && isDetached(refusal.verdict())) {
-            // A staged block says nothing of the ledger, so the log must hear that this branch was to be the head.
-            registrar.register(List.of(new FromFeed.Register(
-                    refusal.block(), placement.with(Finality.NONE), 0, chain.settledCount(), null)));
+        if (refusal != null && isDetached(refusal.verdict())) {
+            refusal = reportDetached(refusal, last, placement, chain);
         } else if (refusal == null && blocks.getLast().standing() == Standing.SETTLED) {
             refusal = reportIfCurrent(placement, chain);
         }
@@ -168,6 +168,26 @@ final class Intake {
         }
     }
 
+    /**
+     * A staged block says nothing of the ledger, so the log must hear if its branch was to be the head. Nor can the log tell an unknown
+     * parent from an abandoned one that it has forgotten. Returns the refusal to answer with.
+     */
+    private ToFeed.Judged reportDetached(ToFeed.Judged refusal, BlockInfo last, PostTerms placement, Chain chain)
+            throws InterruptedException {
+        BlockInfo block = refusal.block();
+        FromFeed.Register report =
+                new FromFeed.Register(block, placement.with(Finality.NONE), 0, chain.settledCount(), null);
+        if (refusal.verdict() == Verdict.UNKNOWN_PARENT
+                && oldBlocks.lookUp(block.parent(), chain).await().isPresent()) {
+            ToFeed.Judged again =
+                    registrar.register(List.of(report.withSettledParent())).getFirst();
+            return accepts(again.verdict()) ? refusal : again;
+        } else if (!placement.staged() && !block.equals(last)) {
+            registrar.register(List.of(report));
+        }
+        return refusal;
+    }
+
     @Nullable
     Long storedForMicros(BlockInfo block) {
         return spool.storedForMicros(block);
@@ -176,7 +196,7 @@ final class Intake {
     /** A publisher may post ahead of its 202s, and a small block can overtake its parent. */
     private void awaitParent(Block block, Arrivals.Arrival arrival) throws InterruptedException {
         Predicate<Chain> mayGoOn = chain -> chain.known(block.parent()) != null
-                || block.height() <= ChainViews.finalHeight(chain)
+                || (block.height() <= ChainViews.finalHeight(chain) && chain.rewindPermit() == null)
                 || !arrival.followsAnother();
         if (!mayGoOn.test(registrar.lastKnown())) {
             registrar.awaitChain();
@@ -319,7 +339,7 @@ final class Intake {
             });
         } catch (IOException e) {
             LOG.error("cannot store block {}: {}", blocks.getFirst().info(), e.toString());
-            throw new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + e + "); retry");
+            throw PostRefusals.feedDisk(e);
         }
     }
 

@@ -131,19 +131,26 @@ final class OldBlocks implements AutoCloseable {
             return false;
         }
         try {
-            BlockHeader sealed = new ArchivedCatalogs(archive, chain).read().first();
-            return height
-                    < (sealed != null
-                            ? sealed.height()
-                            : new ArchivedLog(archive, chain)
-                                    .from(0)
-                                    .getFirst()
-                                    .block()
-                                    .height());
+            return height < ownFirstHeight(archive, chain);
         } catch (IOException e) {
             throw new ApiException(
                     503, "archive_away", "the archive cannot say where history begins (" + e.getMessage() + "); retry");
         }
+    }
+
+    /** That of the first block that was posted to a fleet with a head. */
+    static long ownFirstHeight(ObjectStore archive, Chain chain) throws IOException {
+        if (chain.past() != null) {
+            return chain.past().ownFirstHeight();
+        } else if (chain.settledCount() == 0) {
+            return chain.headBranch().getFirst().height();
+        }
+        BlockHeader sealed = LogPage.firstRemembered(chain) == 0
+                ? null
+                : new ArchivedCatalogs(archive, chain).read().first();
+        return sealed != null
+                ? sealed.height()
+                : new ArchivedLog(archive, chain).from(0).getFirst().block().height();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tipfleet.ingest.feed;
 
+import java.io.IOException;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.PostRules;
@@ -38,6 +39,22 @@ final class PostRefusals {
                                 RewindRules.passedFinalized(chain, request.base()) == null ? "" : " --past-finalized"));
     }
 
+    static ApiException feedDisk(IOException cause) {
+        return new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + cause + "); retry");
+    }
+
+    static ApiException conflicting(BlockInfo block) {
+        return new ApiException(
+                409, "conflicting_block", "the hash " + block.hash() + " already names a block with other content");
+    }
+
+    static ApiException checkingBranch() {
+        return new ApiException(
+                503,
+                "checking_branch",
+                "the feed is reading both branches back from the archive; post this block again");
+    }
+
     static ApiException oneCopy() {
         return new ApiException(
                 503,
@@ -61,11 +78,7 @@ final class PostRefusals {
             case UNKNOWN_PARENT ->
                 new ApiException(
                         409, "unknown_parent", "the parent " + block.parent() + " is not known; publish it first");
-            case CONFLICTING_BLOCK ->
-                new ApiException(
-                        409,
-                        "conflicting_block",
-                        "the hash " + block.hash() + " already names a block with other content");
+            case CONFLICTING_BLOCK -> conflicting(block);
             case FORK_TOO_DEEP ->
                 new ApiException(
                         409,

@@ -62,7 +62,7 @@ final class PublishRoute implements ApiServer.Handler {
         BlockInfo block = accepted.line().getLast();
         Receipt.Status status = query.awaitTip()
                 ? fates.await(block, FeedClient.TIP_WAIT)
-                : accepted.deep() != null ? accepted.deep() : fates.now(block);
+                : accepted.deep() != null ? accepted.deep() : fates.now(block, accepted.repeat());
         call.respondJson(202, new Receipt(block.height(), block.hash(), status, intake.storedForMicros(block)));
     }
 

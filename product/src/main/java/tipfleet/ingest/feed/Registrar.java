@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +84,7 @@ final class Registrar {
 
     private final Peer self;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
-    private final Supplier<List<Hash>> held;
+    private final Spool spool;
     private final Arrivals arrivals;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition news = lock.newCondition();
@@ -119,11 +118,10 @@ final class Registrar {
     private volatile Sources sources = Sources.NONE;
     private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of(), null);
 
-    /** @param held gives the digests of the unserved blocks that this feed has */
-    Registrar(Peer self, Supplier<List<Hash>> held, Arrivals arrivals) {
+    Registrar(Peer self, Spool spool, Arrivals arrivals) {
         this.arrivals = arrivals;
         this.self = self;
-        this.held = held;
+        this.spool = spool;
     }
 
     /** The chain, while it comes from a node that is known to lead. */
@@ -325,10 +323,12 @@ final class Registrar {
                 uncopied.stream().flatMap(List::stream).map(BlockInfo::digest).toList();
         List<PublisherReport> reports = List.copyOf(publishers.values());
         publishers.clear();
-        PostNews posts = new PostNews(arrivals.pauseLeftNanos(), refused, System.nanoTime() - lastMessageNanos, offer);
+        Spool.Unserved files = spool.unservedFiles();
+        PostNews posts = new PostNews(
+                arrivals.pauseLeftNanos(), refused, System.nanoTime() - lastMessageNanos, offer, files.unconfirmed());
         refused = false;
         offer = isCurrent ? null : offer;
-        return new FromFeed.Heartbeat(held.get(), report, awaited, arrivals.holdBranch(chain), reports, posts);
+        return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(chain), reports, posts);
     }
 
     private void tellLeader() {

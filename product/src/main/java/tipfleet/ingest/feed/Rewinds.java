@@ -3,8 +3,10 @@ package tipfleet.ingest.feed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,20 +22,24 @@ import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.EncodedBlock;
 
 /**
  * Takes the posts of branches that only a rewind can reach: those with {@code rewind=true}, and under an operator's permit any that
  * the chain could not attach. It keeps the last branch that was whole, so that a permit which comes later needs no further post. One
  * thread calls {@link #round}, and any may call the rest.
+ *
+ * <p>Checks run one after another, and share what they have read, so rival publishers delay each other little. Only a post that is waiting
+ * when its check has ended commits the rewind, since the ledger may have left the branch meanwhile.
  */
 final class Rewinds implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Rewinds.class);
@@ -44,36 +51,55 @@ final class Rewinds implements AutoCloseable {
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
 
+    /** What was read back is read again after so long a time with no check running . */
+    private static final Duration STALE = Duration.ofMinutes(1);
+
+    private static final int MAX_CHECKS = 16;
+
     /** A whole branch's end, and the permit under which it is tried. */
     private record Offer(
             BlockInfo end, PostTerms terms, @Nullable RewindPermit permit) {}
-
-    private record Attempt(Offer offer, Future<?> outcome) {}
 
     private final Registrar registrar;
     private final ObjectStore archive;
     private final OldBlocks oldBlocks;
     private final Spool spool;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final RewindCopies copies;
+    private final ArchiveMender mender;
+    private final ExecutorService checker =
+            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    private final Map<Offer, Future<RewindAttempt.Checked>> checks = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Offer> offer = new AtomicReference<>();
-    private volatile @Nullable Hash lastStaged;
+    private volatile long checkedNanos = System.nanoTime();
     private @Nullable DeepBlocks blocks;
-    private @Nullable Attempt attempt;
 
-    Rewinds(Registrar registrar, ObjectStore archive, OldBlocks oldBlocks, Spool spool) {
+    Rewinds(
+            Registrar registrar,
+            ObjectStore archive,
+            OldBlocks oldBlocks,
+            Spool spool,
+            RewindCopies copies,
+            ArchiveMender mender) {
+        this.copies = copies;
+        this.mender = mender;
         this.registrar = registrar;
         this.archive = archive;
         this.oldBlocks = oldBlocks;
         this.spool = spool;
     }
 
-    /** Whether a block that has never been served may be of the branch that an operator expects. */
-    boolean isExpected(BlockInfo block, Chain chain) {
+    /** Whether a block that has never been served is of a branch that an operator expects, or is posted again for a rewind that lacks it. */
+    boolean isExpected(BlockInfo block, PostTerms terms, Chain chain) throws InterruptedException {
+        if (terms.staged()
+                && !chain.canAttach(block)
+                && registrar.missing().lost().contains(block.hash())) {
+            return true;
+        }
         RewindPermit permit = chain.rewindPermit();
         try {
             return permit != null
                     && !chain.canAttach(block)
-                    && (permit.to().equals(block.parent()) || blocksFor(chain).isArchived(block.parent()));
+                    && permit.to().equals(blocksFor(chain).baseOf(block, chain));
         } catch (IOException e) {
             throw archiveAway(e);
         }
@@ -83,7 +109,8 @@ final class Rewinds implements AutoCloseable {
      * Stores a line of blocks that have never been served, and starts the rewind if it ends their branch. Returns the last one's status,
      * or throws the {@link ApiException} to answer with.
      */
-    Receipt.Status accept(List<EncodedBlock> line, PostQuery query, Chain chain) throws InterruptedException {
+    Receipt.Status accept(List<EncodedBlock> line, PostQuery query, Chain chain, Arrivals.Arrival arrival)
+            throws InterruptedException {
         BlockInfo last = line.getLast().info();
         DeepBlocks deep = blocksFor(chain);
         PostTerms given = query.placement();
@@ -91,22 +118,25 @@ final class Rewinds implements AutoCloseable {
             throw PostRefusals.of(Verdict.HEAD_MOVED, last, chain);
         }
         offer.set(null);
+        if (!given.staged() && !PostRules.namesAnotherHead(chain, given)) {
+            registrar.forkWaits(last, chain);
+        }
         try {
-            Parallel.forEach(
-                    line,
-                    line.size(),
-                    file -> deep.store(file, (file.info().equals(last) ? given : given.forAncestors()).finality()));
+            boolean ends = endsBranch(last, query, deep, chain);
+            StagedMark own = StagedMark.of(given.finality(), given.staged() && !query.rewind(), ends);
+            StagedMark below = StagedMark.of(given.forAncestors().finality(), false, false);
+            deep.store(line, block -> block.equals(last) ? own : below);
+            if (!ends) {
+                return Receipt.Status.STAGED;
+            }
         } catch (IOException e) {
             throw archiveAway(e);
         }
-        if (!endsBranch(last, query, chain)) {
-            lastStaged = given.staged() ? last.hash() : null;
-            return Receipt.Status.STAGED;
-        }
+        arrival.judged();
         long order = Objects.requireNonNullElse(given.afterOrder(), chain.headVersion());
         Offer whole = new Offer(last, given.onlyAfter(deep.head()).onlyAfterOrder(order), chain.rewindPermit());
         offer.set(whole);
-        await(begin(deep, whole), query.rewind() ? SHORT_HOLD : LONG_HOLD);
+        finish(deep, whole, query.rewind() ? SHORT_HOLD : LONG_HOLD, arrival::followsAnother);
         return Receipt.Status.ACCEPTED;
     }
 
@@ -122,7 +152,7 @@ final class Rewinds implements AutoCloseable {
             Offer permitted =
                     new Offer(last.end(), last.terms().onlyAfterOrder(chain.headVersion()), chain.rewindPermit());
             try {
-                await(begin(blocksFor(chain), permitted), LONG_HOLD);
+                finish(blocksFor(chain), permitted, LONG_HOLD, () -> false);
             } catch (ApiException e) {
                 LOG.warn("the rewind to block {} has not begun: {}", last.end(), e.getMessage());
                 if (e.retryable() || e.code().equals("head_moved")) {
@@ -134,54 +164,68 @@ final class Rewinds implements AutoCloseable {
         return REST;
     }
 
+    /** The blocks that a rewind from that chain's head needs, and has no copy of. */
+    synchronized List<Hash> lost(Chain chain) {
+        return blocks != null && chain.isHead(blocks.head()) ? blocks.sought().list() : List.of();
+    }
+
     @Override
     public void close() {
-        threads.shutdownNow();
+        checker.shutdownNow();
     }
 
     /** No timer ends a burst of plain posts, since a publisher of so many blocks may well pause. */
-    private boolean endsBranch(BlockInfo block, PostQuery query, Chain chain) {
+    private boolean endsBranch(BlockInfo block, PostQuery query, DeepBlocks deep, Chain chain) throws IOException {
         PostTerms terms = query.placement();
         if (terms.staged() || query.rewind() || terms.current()) {
             return !terms.staged();
         }
         return !chain.wasSpent(block.hash())
                 && (!terms.mayWait()
-                        || block.parent().equals(lastStaged)
-                        || block.height() > chain.headBranch().getLast().height());
+                        || block.height() > chain.headBranch().getLast().height()
+                        || deep.endsStagedRun(block, chain));
     }
 
     private synchronized DeepBlocks blocksFor(Chain chain) {
         if (blocks == null || !chain.isHead(blocks.head())) {
-            blocks = new DeepBlocks(chain.headBranch().getLast().hash(), new ArchivedBlocks(archive), oldBlocks, spool);
+            blocks = new DeepBlocks(
+                    chain.headBranch().getLast().hash(), new ArchivedBlocks(archive), oldBlocks, spool, copies, mender);
+            checks.values().forEach(check -> check.cancel(true));
+            checks.clear();
         }
         return blocks;
     }
 
-    /** A retry joins the attempt that its first post began. Any other post ends that attempt. */
-    private synchronized Attempt begin(DeepBlocks deep, Offer whole) {
-        if (attempt != null && attempt.offer().equals(whole)) {
-            return attempt;
-        } else if (attempt != null) {
-            attempt.outcome().cancel(true);
-        }
-        attempt = new Attempt(whole, threads.submit(() -> {
-            new RewindAttempt(registrar, archive, deep, whole.end(), whole.terms()).run();
-            return whole;
-        }));
-        return attempt;
-    }
-
-    private void await(Attempt begun, Duration hold) throws InterruptedException {
+    /**
+     * Returns once the rewind has committed.
+     *
+     * @param mayBeEarly whether an ancestor may still be on its way
+     */
+    private void finish(DeepBlocks deep, Offer whole, Duration hold, BooleanSupplier mayBeEarly)
+            throws InterruptedException {
+        RewindAttempt attempt = new RewindAttempt(registrar, archive, deep, whole.end(), whole.terms());
+        long deadlineNanos = System.nanoTime() + hold.toNanos();
         try {
-            begun.outcome().get(hold.toNanos(), TimeUnit.NANOSECONDS);
+            while (!attempt.isDone(registrar.awaitChain())) {
+                RewindAttempt.Checked checked =
+                        check(whole, attempt, deep).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                checks.remove(whole);
+                if (checked.request() == null && mayBeEarly.getAsBoolean()) {
+                    throw PostRefusals.checkingBranch();
+                }
+                if (checked.plan() != null && !attempt.isDone(registrar.lastKnown())) {
+                    copies.keep(checked.plan());
+                }
+                if (attempt.commit(checked)) {
+                    return;
+                }
+            }
         } catch (TimeoutException | CancellationException e) {
-            throw new ApiException(
-                    503,
-                    "checking_branch",
-                    "the feed is reading both branches back from the archive; post this block again");
+            throw PostRefusals.checkingBranch();
+        } catch (IOException e) {
+            throw archiveAway(e);
         } catch (ExecutionException e) {
-            forget(begun);
+            checks.remove(whole);
             throw switch (e.getCause()) {
                 case ApiException refusal -> refusal;
                 case IOException failure -> archiveAway(failure);
@@ -190,8 +234,27 @@ final class Rewinds implements AutoCloseable {
         }
     }
 
-    private synchronized void forget(Attempt failed) {
-        attempt = failed.equals(attempt) ? null : attempt;
+    /** A retry joins the check that its first post began. */
+    private synchronized Future<RewindAttempt.Checked> check(Offer whole, RewindAttempt attempt, DeepBlocks deep) {
+        if (System.nanoTime() - checkedNanos > STALE.toNanos()
+                && checks.values().stream().allMatch(Future::isDone)) {
+            checks.clear();
+            deep.forgetReadings();
+        }
+        if (!checks.containsKey(whole)
+                && checks.size() >= MAX_CHECKS
+                && !checks.values().removeIf(Future::isDone)) {
+            throw PostRefusals.checkingBranch();
+        }
+        return checks.computeIfAbsent(
+                whole,
+                _ -> checker.submit(() -> {
+                    try {
+                        return attempt.check();
+                    } finally {
+                        checkedNanos = System.nanoTime();
+                    }
+                }));
     }
 
     private static ApiException archiveAway(IOException cause) {

@@ -65,11 +65,15 @@ final class Spool {
 
     record Due(BlockInfo block, Duty duty) {}
 
+    /** @param unconfirmed the digests of those that no chain has named yet, and that a refusal would delete */
+    record Unserved(List<Hash> all, List<Hash> unconfirmed) {}
+
     private static final class Entry {
         int publishers;
         boolean durable;
         long durableSinceNanos;
         boolean mayBeRegistered;
+        boolean confirmed;
         long inDoubtUntilNanos;
         /** The length of the settled log when the block was last seen unsettled. */
         long seenAt = UNSEEN;
@@ -133,6 +137,24 @@ final class Spool {
                 .filter(named -> named.getValue().durable && !named.getValue().served)
                 .map(named -> named.getKey().digest())
                 .toList();
+    }
+
+    synchronized Unserved unservedFiles() {
+        return new Unserved(
+                unserved(),
+                entries.entrySet().stream()
+                        .filter(named -> !named.getValue().confirmed && !named.getValue().served)
+                        .map(named -> named.getKey().digest())
+                        .toList());
+    }
+
+    synchronized List<BlockInfo> blocks() {
+        return List.copyOf(entries.keySet());
+    }
+
+    /** For a spool that is never {@linkplain #sweep swept}. A block that is being posted stays. */
+    synchronized void remove(BlockInfo block) {
+        entries.computeIfPresent(block, (_, entry) -> entry.publishers == 0 && delete(path(block)) ? null : entry);
     }
 
     /**
@@ -225,6 +247,8 @@ final class Spool {
             entry.served |= served.contains(block);
             if (unsettled.contains(block)) {
                 entry.seenAt = chain.settledCount();
+                entry.confirmed = true;
+                entry.mayBeRegistered = true;
                 entry.durable &= entry.served || entry.publishers > 0 || !Files.notExists(path(block));
             }
             boolean inDoubt =

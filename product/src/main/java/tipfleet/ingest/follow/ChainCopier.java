@@ -22,6 +22,7 @@ import tipfleet.ingest.publish.BranchPoster;
 import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
+import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
@@ -141,7 +142,8 @@ final class ChainCopier {
         Block last = end.blocks().getLast();
         sightings.has(last.hash());
         try {
-            branch.finish(last, Marks.highest(end.marks(), marksUpTo(base.height(), ledger)), true);
+            Finality marks = Marks.highest(end.marks(), marksUpTo(base.height(), ledger));
+            requireTaken(branch.finish(last, marks, () -> node.requireCanonical(last.header())), last);
         } catch (RefusedException e) {
             if (e.code().equals("unknown_parent")) {
                 sent.keepBelow(base.height(), node);
@@ -240,7 +242,7 @@ final class ChainCopier {
         for (BlockHeader header : branch) {
             Block block = toPost(readConfirmed(reader, header, ledger), ledger);
             if (header.equals(last)) {
-                poster.finish(placement -> feed.publish(block, placement));
+                requireTaken(poster.finish(placement -> feed.publish(block, placement)), block);
             } else {
                 poster.add(block.height(), placement -> feed.publish(block, placement));
             }
@@ -291,10 +293,17 @@ final class ChainCopier {
         }
         // Before the post, which may work though it seems to fail.
         blocks.forEach(block -> sightings.has(block.hash()));
-        feed.publishBranch(blocks, PostTerms.HEAD.onlyAfter(head.hash()).with(marks));
+        requireTaken(
+                feed.publishBranch(blocks, PostTerms.HEAD.onlyAfter(head.hash()).with(marks)), blocks.getLast());
         blocks.forEach(this::posted);
         published(blocks.stream().map(Block::header).toList(), head, ledger);
         return marks;
+    }
+
+    private static void requireTaken(Receipt receipt, Block end) {
+        if (receipt.status() == Receipt.Status.ABANDONED) {
+            throw new AbandonedBranchException(end.header());
+        }
     }
 
     private void posted(Block block) {

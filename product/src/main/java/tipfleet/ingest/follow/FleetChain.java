@@ -1,20 +1,26 @@
 package tipfleet.ingest.follow;
 
+import java.io.IOException;
 import java.net.URI;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.publish.FeedClient;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
- * Which chain the fleet holds, as its replicas say. Both sides of a hard fork share their early blocks, and a test
+ * Which chain the fleet holds, as its feeds say. Replicas refuse while the ledger is lost, so they are asked only for what
+ * no feed can give, as when the archive is away or the feeds are of release 0.7.0.
+ *
+ * <p> Both sides of a hard fork share their early blocks, and a test
  * network that was reset keeps its id, so it takes both to name a chain. Old blocks may be only in the archive, which may
  * be away, so they are asked for only when a node's chain does not fit the recent ones. Safe for any thread.
  */
@@ -25,18 +31,28 @@ final class FleetChain {
         T ask(NodeClient replica) throws InterruptedException;
     }
 
+    private interface FeedQuestion<T> {
+        Optional<T> ask() throws IOException, InterruptedException;
+    }
+
+    private final FeedClient feeds;
     private final List<URI> replicas;
     private volatile @Nullable Long chainId;
     private volatile @Nullable BlockHeader firstBlock;
 
-    FleetChain(List<URI> replicas) {
+    FleetChain(FeedClient feeds, List<URI> replicas) {
+        this.feeds = feeds;
         this.replicas = replicas;
     }
 
     long chainId() throws InterruptedException {
         Long known = chainId;
         if (known == null) {
-            known = ReplyFields.parse(ask("eth_chainId"), "chain id", Quantity::parseLong);
+            Optional<String> said = askFeeds(feeds::chainId);
+            known = ReplyFields.parse(
+                    said.isPresent() ? StringNode.valueOf(said.get()) : ask("eth_chainId"),
+                    "chain id",
+                    Quantity::parseLong);
             chainId = known;
         }
         return known;
@@ -45,13 +61,21 @@ final class FleetChain {
     BlockHeader firstBlock() throws InterruptedException {
         BlockHeader known = firstBlock;
         if (known == null) {
-            known = CheckedBlock.summary(ask("eth_getBlockByNumber", "earliest", false));
-            firstBlock = known;
+            Optional<BlockHeader> said = askFeeds(feeds::firstBlock);
+            known = said.isPresent()
+                    ? said.get()
+                    : CheckedBlock.summary(ask("eth_getBlockByNumber", "earliest", false));
+            // A replica's may be an imported one.
+            firstBlock = said.orElse(null);
         }
         return known;
     }
 
     Optional<BlockHeader> blockAt(long height) throws InterruptedException {
+        Optional<Optional<BlockHeader>> said = askFeeds(() -> Optional.of(feeds.blockAt(height)));
+        if (said.isPresent()) {
+            return said.get();
+        }
         JsonNode block = ask("eth_getBlockByNumber", Quantity.format(height), false);
         return block.isNull() ? Optional.empty() : Optional.of(CheckedBlock.summary(block));
     }
@@ -66,8 +90,16 @@ final class FleetChain {
         return askAny(replica -> new EthereumNode(replica).accounts(addresses, block));
     }
 
+    private static <T> Optional<T> askFeeds(FeedQuestion<T> question) throws InterruptedException {
+        try {
+            return question.ask();
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     private JsonNode ask(String method, Object... params) throws InterruptedException {
-        return askAny(replica -> replica.call(method, params));
+        return askAny(replica -> replica.callOnce(method, params));
     }
 
     private <T> T askAny(Question<T> question) throws InterruptedException {

@@ -175,6 +175,11 @@ final class FollowLoop implements Runnable {
                 case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
                 case Unrelated _ -> rewind(now.head(), head, ledger, blocks);
             };
+        } catch (AbandonedBranchException e) {
+            if (gap instanceof Missing && now.head().height() > e.height()) {
+                return rewind(now.head(), head, ledger, blocks);
+            }
+            throw e;
         } catch (RefusedException e) {
             if (e.code().equals("head_moved")) {
                 // Another follower was first.
@@ -294,7 +299,15 @@ final class FollowLoop implements Runnable {
         }
         ForkPoint.requireAllowed(base, head, ledger);
         // A payment of the old branch may be a little higher on the new one.
-        blocks.rewind(base, Math.min(nodeHead.height(), head.height() + FleetTree.WHOLE_BRANCH), head, ledger);
+        try {
+            blocks.rewind(base, Math.min(nodeHead.height(), head.height() + FleetTree.WHOLE_BRANCH), head, ledger);
+        } catch (AbandonedBranchException e) {
+            if (e.height() == nodeHead.height()) {
+                throw e;
+            }
+            // A rewind must end on a block that was never served.
+            blocks.rewind(base, nodeHead.height(), head, ledger);
+        }
         return Round.PUBLISHED;
     }
 

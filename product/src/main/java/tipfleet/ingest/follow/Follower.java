@@ -52,7 +52,7 @@ public final class Follower implements AutoCloseable {
         FeedClient feed = new FeedClient(api, settings.feeds(), FEED_PATIENCE);
         fleet = new FleetSide(
                 feed,
-                new FleetChain(settings.replicas()),
+                new FleetChain(feed, settings.replicas()),
                 new StartState(
                         settings.reading().stateFile(), settings.reading().accountsPerBlock()),
                 new PostedBlocks(),

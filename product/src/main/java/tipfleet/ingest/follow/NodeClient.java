@@ -119,6 +119,17 @@ final class NodeClient implements AutoCloseable {
         return batch(List.of(RpcCall.of(method, params))).getFirst();
     }
 
+    /** For a caller that has others to ask. */
+    JsonNode callOnce(String method, Object... params) throws InterruptedException {
+        RpcCall call = RpcCall.of(method, params);
+        List<JsonNode> results = unanswered(1);
+        Failure failure = attempt(call, results);
+        if (results.getFirst().isMissingNode()) {
+            throw failure.toException();
+        }
+        return results.getFirst();
+    }
+
     /** Drops the members of those names, at any depth, so the reply may be of any size if the rest is not. */
     JsonNode callWithout(Set<String> unread, RpcCall call) throws InterruptedException {
         return batch(List.of(call), unread).getFirst();

@@ -43,7 +43,7 @@ public final class DeepBranch {
                 continue;
             }
             for (Block block : piece) {
-                post(block, staged);
+                post(block, staged, Precondition.NONE);
             }
         }
     }
@@ -51,13 +51,18 @@ public final class DeepBranch {
     /**
      * Returns when the rewind has committed. The fleet then needs nothing more.
      *
-     * @param current whether the caller has seen the ledger on this branch since it read the head
+     * @param onBranch given by a caller that has seen the ledger on this branch since it read the head, to look again
      */
-    public Receipt finish(Block last, Finality marks, boolean current) throws IOException, InterruptedException {
+    public Receipt finish(Block last, Finality marks, @Nullable Precondition onBranch)
+            throws IOException, InterruptedException {
+        boolean current = onBranch != null;
         PostTerms terms = new PostTerms(false, replaced, marks, current, headOrder, false);
         while (true) {
             try {
-                return post(last, new PostQuery(terms, false, true));
+                return post(
+                        last,
+                        new PostQuery(terms, false, true),
+                        Objects.requireNonNullElse(onBranch, Precondition.NONE));
             } catch (RefusedException e) {
                 // A new generation gives the same head a new order.
                 LedgerView now = current || !e.code().equals("head_moved") ? null : client.ledger();
@@ -73,9 +78,9 @@ public final class DeepBranch {
     }
 
     /** A block that is too large in the binary form may still fit as JSON. */
-    private Receipt post(Block block, PostQuery query) throws IOException, InterruptedException {
+    private Receipt post(Block block, PostQuery query, Precondition wanted) throws IOException, InterruptedException {
         try {
-            return client.post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, query);
+            return client.post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, query, wanted);
         } catch (RefusedException e) {
             if (!e.code().equals("too_large")) {
                 throw e;
@@ -83,6 +88,6 @@ public final class DeepBranch {
         }
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         BlockJson.write(block, json);
-        return client.publishJson(json.toByteArray(), query);
+        return client.post(json.toByteArray(), "application/json", query, wanted);
     }
 }

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BinaryBlock;
 
 /** A {@link DeepBranch} whose blocks come one by one. It gathers small ones, and holds the newest back. Belongs to one thread. */
@@ -17,6 +19,9 @@ final class DeepStream {
     private final Finality marks;
     private final Consumer<Receipt> receipts;
     private final List<Block> unsent = new ArrayList<>();
+    private final List<Hash> line = new ArrayList<>();
+    private final FeedClient client;
+
     private BlockHeader newest;
 
     DeepStream(FeedClient client, LedgerView seen, Block first, Finality marks, Consumer<Receipt> receipts) {
@@ -25,7 +30,22 @@ final class DeepStream {
         this.marks = marks;
         this.receipts = receipts;
         unsent.add(first);
+        line.add(first.hash());
+        this.client = client;
         newest = first.header();
+    }
+
+    /** Whether a fleet with that head is on this branch, or beyond its end. */
+    boolean hasReached(BlockHeader head) throws IOException, InterruptedException {
+        return line.contains(head.hash()) || client.blockAt(newest.height()).equals(Optional.of(newest));
+    }
+
+    List<Hash> above(Hash block) {
+        return line.stream().dropWhile(hash -> !hash.equals(block)).skip(1).toList();
+    }
+
+    long stateFrom() {
+        return marks.stateFrom();
     }
 
     boolean isExtendedBy(Block block) {
@@ -38,6 +58,7 @@ final class DeepStream {
             stage();
         }
         unsent.add(child);
+        line.add(child.hash());
         newest = child.header();
     }
 
@@ -61,6 +82,6 @@ final class DeepStream {
     void finish() throws IOException, InterruptedException {
         Block last = unsent.removeLast();
         stage();
-        receipts.accept(branch.finish(last, marks, false));
+        receipts.accept(branch.finish(last, marks, null));
     }
 }

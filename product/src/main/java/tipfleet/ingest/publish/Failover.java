@@ -39,7 +39,7 @@ final class Failover {
     private final Duration patience;
     private volatile int preferred;
 
-    /** @param patience no feed is asked again later than this after the call began */
+    /** @param patience no feed is asked again later than this after the call began, or was last seen to be worked on */
     Failover(List<URI> feeds, Duration patience) {
         if (feeds.isEmpty()) {
             throw new IllegalArgumentException("a publisher needs at least one feed");
@@ -53,6 +53,10 @@ final class Failover {
      * @throws IOException the last failure, if no feed could take the call in time
      */
     <T> T call(Call<T> call, Duration silence) throws IOException, InterruptedException {
+        return call(call, silence, Precondition.NONE);
+    }
+
+    <T> T call(Call<T> call, Duration silence, Precondition wanted) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         BlockingQueue<Ending<T>> endings = new LinkedBlockingQueue<>();
         List<Thread> attempts = new ArrayList<>();
@@ -77,11 +81,16 @@ final class Failover {
                 askNext = isFaultOfTheFeed(ending.failure());
                 long pauseMillis = Math.clamp(2 * ending.pauseMillis(), FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
                 quietNanos = silence.plusMillis(askNext ? 0 : pauseMillis).toNanos();
+                startNanos = isAtWork(ending.failure()) ? System.nanoTime() : startNanos;
                 Duration spent =
                         Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(pauseMillis);
                 if (isRetryable(ending.failure()) && (spent.compareTo(patience) <= 0 || isAtWork(ending.failure()))) {
                     attempts.removeIf(attempt -> !attempt.isAlive());
-                    attempts.add(start(call, ending.feed(), pauseMillis, endings));
+                    Call<T> retry = feed -> {
+                        wanted.require();
+                        return call.at(feed);
+                    };
+                    attempts.add(start(retry, ending.feed(), pauseMillis, endings));
                 } else if (!askNext || ++givenUp == feeds.size()) {
                     throw rethrown(ending.failure());
                 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.PublisherReport;
 import tipfleet.runtime.net.ApiClient;
@@ -145,7 +146,7 @@ public final class FeedClient {
     }
 
     public LedgerView ledger() throws IOException, InterruptedException {
-        return feeds.call(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
+        return get("/v1/ledger", LedgerView.class);
     }
 
     /** Returns once no rewind is under way. It fails if one makes no progress for {@link #TIP_WAIT}. */
@@ -185,6 +186,30 @@ public final class FeedClient {
                 SILENCE);
     }
 
+    /** The block of that height on the tip's branch. */
+    public Optional<BlockHeader> blockAt(long height) throws IOException, InterruptedException {
+        return header(Long.toString(height));
+    }
+
+    /** The first that was posted to the fleet, whatever has been imported below it. */
+    public Optional<BlockHeader> firstBlock() throws IOException, InterruptedException {
+        return header("first");
+    }
+
+    public Optional<String> chainId() throws IOException, InterruptedException {
+        return Optional.ofNullable(
+                get("/v1/ledger/chain", LedgerLookUp.ChainName.class).chainId());
+    }
+
+    private Optional<BlockHeader> header(String which) throws IOException, InterruptedException {
+        return Optional.ofNullable(
+                get("/v1/ledger/blocks/" + which, LedgerLookUp.Header.class).block());
+    }
+
+    private <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
+        return feeds.call(feed -> api.get(feed.resolve(path), type, READ_TIMEOUT), SILENCE);
+    }
+
     /** Says whether the ledger has left that head. Once this returns, no copy of an earlier call's report can undo it. */
     public void reportHead(Hash head, boolean lost) throws IOException, InterruptedException {
         for (int turns = 1; ; turns++) {
@@ -222,11 +247,17 @@ public final class FeedClient {
     }
 
     Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
+        return post(body, mediaType, query, Precondition.NONE);
+    }
+
+    Receipt post(byte[] body, String mediaType, PostQuery query, Precondition wanted)
+            throws IOException, InterruptedException {
         Duration timeout = POST_TIMEOUT
                 .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)
                 .plus(query.awaitTip() ? TIP_WAIT : Duration.ZERO);
         return feeds.call(
                 feed -> api.post(feed.resolve(query.path()), mediaType, body, Receipt.class, timeout),
-                SILENCE.plusMillis(body.length / USUAL_BYTES_PER_MILLISECOND));
+                SILENCE.plusMillis(body.length / USUAL_BYTES_PER_MILLISECOND),
+                wanted);
     }
 }

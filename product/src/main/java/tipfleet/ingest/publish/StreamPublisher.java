@@ -188,7 +188,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** Holds the block back, unless it cannot become the head. */
     private void take(Block block, long stateFrom) throws IOException, InterruptedException {
-        toLastJson(block);
+        byte[] json = toLastJson(block);
         Held parent = held;
         boolean goesOn = parent != null && parent.header().hash().equals(block.parent());
         if (parent != null && (goesOn || parent.spent())) {
@@ -196,7 +196,13 @@ public final class StreamPublisher implements AutoCloseable {
         }
         if (deep != null) {
             pass(block.hash());
-            deep.add(block);
+            kept.keep(block.header(), json);
+            DeepStream branch = deep;
+            try {
+                branch.add(block);
+            } catch (RefusedException e) {
+                goOnAfterRival(branch, e);
+            }
             return;
         } else if (parent != null && goesOn) {
             hold(block.header(), parent.branch());
@@ -331,9 +337,31 @@ public final class StreamPublisher implements AutoCloseable {
         if (deep != null && staysStaged) {
             deep.stage();
         } else if (deep != null) {
-            deep.finish();
+            DeepStream branch = deep;
             deep = null;
             hasMovedHead = true;
+            try {
+                branch.finish();
+            } catch (RefusedException e) {
+                goOnAfterRival(branch, e);
+            }
+        }
+    }
+
+    /** Another publisher of this ledger may have carried the fleet to a block of the deep branch. Any other refusal is thrown. */
+    private void goOnAfterRival(DeepStream branch, RefusedException refusal) throws IOException, InterruptedException {
+        BlockHeader head =
+                refusal.code().equals("head_moved") ? ledgerAfterRewind().head() : null;
+        if (head == null || !branch.hasReached(head)) {
+            throw refusal;
+        }
+        deep = null;
+        for (Hash hash : branch.above(head.hash())) {
+            byte[] json = kept.read(hash);
+            if (json == null) {
+                throw refusal;
+            }
+            publish(new BlockJson.Exported(BlockJson.read(new ByteArrayInputStream(json)), branch.stateFrom(), null));
         }
     }
 

@@ -388,7 +388,7 @@ public record Chain(
         return isCrossing()
                 && switch (step) {
                     case ChainEvent.BlocksAbandoned more -> more.sequence() == settledCount;
-                    case ChainEvent.BranchExtended(List<BlockInfo> line) ->
+                    case ChainEvent.BranchExtended(List<BlockInfo> line, var _) ->
                         blocks.isEmpty() || isHead(line.getFirst().parent());
                 };
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,8 @@ final class ChainDraft {
                 abandoned.forEach(block -> settle(block, true));
                 recentSettled = last(recentSettled, Chain.MAX_RECENT_SETTLED);
             }
-            case ChainEvent.BranchExtended(List<BlockInfo> line) -> extend(line);
+            case ChainEvent.BranchExtended(List<BlockInfo> line, List<Finality> given) ->
+                extend(line, given.iterator());
         }
         return build();
     }
@@ -135,10 +137,12 @@ final class ChainDraft {
                 RewindRules.passedFinalized(before, base));
     }
 
-    private void extend(List<BlockInfo> line) {
+    private void extend(List<BlockInfo> line, Iterator<Finality> given) {
         Rewind crossing = Objects.requireNonNull(rewind);
         Finality inherited = before.finalityOf(line.getFirst().parent());
         for (BlockInfo block : line) {
+            Finality own = given.hasNext() ? given.next().inheriting(inherited) : inherited;
+            inherited = own.fits(block.height()) ? own : inherited;
             boolean skipped = !block.equals(line.getLast());
             Finality marks = block.equals(crossing.end()) ? crossing.marks().inheriting(inherited) : inherited;
             blocks.add(new Registered(block, skipped ? before.headOrder() : version, false, skipped, marks, null));

@@ -36,8 +36,8 @@ public sealed interface ChainEvent {
     /** Served blocks that a rewind has given up join the settled log, from that entry on. */
     record BlocksAbandoned(long sequence, List<BlockInfo> blocks) implements RewindStep {}
 
-    /** A line of blocks on top of the head. The last becomes the head, and the others are skipped. */
-    record BranchExtended(List<BlockInfo> blocks) implements RewindStep {}
+    /** A line of blocks on top of the head. The last becomes the head, and the others are skipped. From feature level 2 on, each has the marks that it was posted with. */
+    record BranchExtended(List<BlockInfo> blocks, List<Finality> marks) implements RewindStep {}
 
     /** The fleet has reached this {@link FeatureLevel}. */
     record LevelRaised(int level) implements ChainEvent {}

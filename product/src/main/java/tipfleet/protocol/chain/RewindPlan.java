@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param abandoned the served blocks that are given up, in the order in which they are to be logged
  * @param branch the new blocks, parents first
+ * @param marks those that each new block was posted with; none below feature level 2
  */
-public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch) {
+public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch, List<Finality> marks) {
     /** About 25 KB in the coordinator's log. */
     private static final int ABANDONED_AT_ONCE = 128;
 
@@ -29,7 +30,11 @@ public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch) {
                 .filter(entry -> entry.served() && !kept.contains(entry))
                 .forEach(entry -> abandoned.add(entry.block()));
         branch.forEach(abandoned::remove);
-        return new RewindPlan(List.copyOf(abandoned), branch);
+        return new RewindPlan(List.copyOf(abandoned), branch, List.of());
+    }
+
+    public RewindPlan withMarks(List<Finality> given) {
+        return new RewindPlan(abandoned, branch, given);
     }
 
     /** The next event for a chain that is crossing by this plan. Null if the head is the branch's end, or that far above the tip. */
@@ -44,8 +49,8 @@ public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch) {
         long headHeight = chain.head() == null ? tipHeight : chain.head().height();
         List<BlockInfo> step = new ArrayList<>();
         long bytes = 0;
-        for (BlockInfo block :
-                branch.subList((int) (headHeight + 1 - branch.getFirst().height()), branch.size())) {
+        int from = (int) (headHeight + 1 - branch.getFirst().height());
+        for (BlockInfo block : branch.subList(from, branch.size())) {
             bytes += block.sizeBytes();
             boolean full = step.size() == PostRules.MAX_STAGED_RUN || (bytes > STEP_BYTES && !step.isEmpty());
             if (full || block.height() - tipHeight > maxAhead) {
@@ -53,6 +58,9 @@ public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch) {
             }
             step.add(block);
         }
-        return step.isEmpty() ? null : new ChainEvent.BranchExtended(step);
+        return step.isEmpty()
+                ? null
+                : new ChainEvent.BranchExtended(
+                        step, marks.stream().skip(from).limit(step.size()).toList());
     }
 }

@@ -41,6 +41,7 @@ final class Feeds {
         final Peer peer;
         final long incarnation;
         final Set<Hash> digests = new HashSet<>();
+        final Set<Hash> kept = new HashSet<>();
         final Set<Hash> awaited = new LinkedHashSet<>();
 
         long silentAt;
@@ -113,13 +114,16 @@ final class Feeds {
 
             feed.digests.clear();
             feed.digests.addAll(heartbeat.digests());
+            feed.kept.clear();
+            feed.kept.addAll(heartbeat.digests());
+            heartbeat.posts().unconfirmed().forEach(feed.kept::remove);
             link.send(new ToFeed.Missing(term, chain.version(), missing(chain), lost(fleet.members()), turn(term)));
             feed.awaited.clear();
             feed.awaited.addAll(heartbeat.awaited());
             subscribers.values().stream()
                     .filter(other -> other.live)
                     .forEach(other ->
-                            copied(term, fleet.counts(), other, Zones.key(other.peer.zone()), other.digests::contains));
+                            copied(term, fleet.counts(), other, Zones.key(other.peer.zone()), other.kept::contains));
             if (!feed.awaited.isEmpty()) {
                 fleet.members().forEach(replica -> reported(term, replica, fleet.counts()));
             }
@@ -276,10 +280,12 @@ final class Feeds {
                 .toList();
     }
 
-    private static List<Hash> lost(Collection<Member> replicas) {
-        return replicas.stream()
-                .filter(replica -> replica.state != ReplicaState.GONE)
-                .flatMap(replica -> Stream.ofNullable(replica.nodeReport))
+    private List<Hash> lost(Collection<Member> replicas) {
+        return Stream.concat(
+                        replicas.stream()
+                                .filter(replica -> replica.state != ReplicaState.GONE)
+                                .flatMap(replica -> Stream.ofNullable(replica.nodeReport)),
+                        status().stream().flatMap(feed -> Stream.ofNullable(feed.report())))
                 .flatMap(report -> report.lostBlocks().stream())
                 .distinct()
                 .limit(MAX_LOST)

@@ -46,7 +46,8 @@ final class PostCommands {
                 post.request(),
                 post.checkedSettled(),
                 post.turn() != null,
-                edition > 2 && (placement.mayWait() || chain.provisional() != null) ? feeds : List.of());
+                edition > 2 && (placement.mayWait() || chain.provisional() != null) ? feeds : List.of(),
+                edition > 2 && post.settledParent());
     }
 
     /**

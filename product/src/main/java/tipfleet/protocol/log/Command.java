@@ -34,6 +34,7 @@ public sealed interface Command {
      * @param checkedSettled how many settled entries the feed had looked for the block in, if it said
      * @param inTurn whether it is a report on the head that named the present turn
      * @param feeds the one that took the post, and then the others that were live. Empty unless the post may be part of a burst
+     * @param settledParent whether the feed has found the block's parent among the entries that the chain has forgotten
      */
     record RegisterBlock(
             BlockInfo block,
@@ -44,7 +45,8 @@ public sealed interface Command {
             long request,
             @Nullable Long checkedSettled,
             boolean inTurn,
-            List<String> feeds)
+            List<String> feeds,
+            boolean settledParent)
             implements Command {
         public RegisterBlock {
             placement = Objects.requireNonNullElse(placement, PostTerms.HEAD);
@@ -59,7 +61,17 @@ public sealed interface Command {
                 long request,
                 @Nullable Long checkedSettled,
                 boolean inTurn) {
-            this(block, placement, maxAhead, maxStagedBytes, edition, request, checkedSettled, inTurn, List.of());
+            this(
+                    block,
+                    placement,
+                    maxAhead,
+                    maxStagedBytes,
+                    edition,
+                    request,
+                    checkedSettled,
+                    inTurn,
+                    List.of(),
+                    false);
         }
 
         /** A post of release 0.4.0. */

@@ -331,6 +331,9 @@ public final class ReplicatedState {
         PostTerms placement = register.placement();
         PostRules rules = register.rules();
         Verdict verdict = rules.judge(chain, block, placement);
+        if (verdict == Verdict.UNKNOWN_PARENT && register.settledParent()) {
+            verdict = PostRules.namesAnotherHead(chain, placement) ? Verdict.HEAD_MOVED : Verdict.FORK_TOO_DEEP;
+        }
         Long checked = register.checkedSettled();
         if (checked != null
                 && checked < LogPage.firstRemembered(chain)

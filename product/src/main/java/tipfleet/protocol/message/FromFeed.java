@@ -61,6 +61,7 @@ public sealed interface FromFeed {
      *     ones cannot tell whether it is new
      * @param turn of a report on the head: the one that its publisher read in {@link ToFeed.Missing}, if it said
      * @param rewind given if the block ends a branch that only a rewind can reach
+     * @param settledParent whether its parent was served, and the chain has forgotten that
      */
     record Register(
             BlockInfo block,
@@ -68,15 +69,20 @@ public sealed interface FromFeed {
             long request,
             @Nullable Long checkedSettled,
             @Nullable String turn,
-            @Nullable RewindRequest rewind)
+            @Nullable RewindRequest rewind,
+            boolean settledParent)
             implements FromFeed {
+        public Register(BlockInfo end, PostTerms placement, RewindRequest rewind) {
+            this(end, placement, 0, null, null, rewind, false);
+        }
+
         public Register(
                 BlockInfo block,
                 PostTerms placement,
                 long request,
                 @Nullable Long checkedSettled,
                 @Nullable String turn) {
-            this(block, placement, request, checkedSettled, turn, null);
+            this(block, placement, request, checkedSettled, turn, null, false);
         }
 
         public Register(BlockInfo block, PostTerms placement) {
@@ -88,7 +94,11 @@ public sealed interface FromFeed {
         }
 
         public Register numbered(long number) {
-            return new Register(block, placement, number, checkedSettled, turn, rewind);
+            return new Register(block, placement, number, checkedSettled, turn, rewind, settledParent);
+        }
+
+        public Register withSettledParent() {
+            return new Register(block, placement, request, checkedSettled, turn, rewind, true);
         }
     }
 }

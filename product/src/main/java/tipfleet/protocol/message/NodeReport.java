@@ -11,7 +11,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param diskBudgetBytes 0 if it has none
  * @param unarchivedBlocks served blocks that it must keep until the archive has them
  * @param archiveReads since it started
- * @param lostBlocks served blocks that it needs, and that neither its peers nor the archive have
+ * @param lostBlocks those that it needs, and that neither its peers nor the archive have
  * @param logHash that of its settled entries, while the chain awaits one
  * @param busyPercent how much of its processor time a replica has lately used
  */

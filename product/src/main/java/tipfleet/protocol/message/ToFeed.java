@@ -34,7 +34,7 @@ public sealed interface ToFeed {
      * The answer to a heartbeat.
      *
      * @param blocks those that are staged or that the tip still needs, and that no live feed has
-     * @param lost served ones that a replica needs, and that neither its peers nor the archive have
+     * @param lost served ones that a replica needs, and that neither its peers nor the archive have; and those that a feed's check of a rewind lacks
      * @param turn changes with each report on the head, and with the leader
      */
     record Missing(

@@ -18,7 +18,7 @@ import tipfleet.protocol.chain.Settled;
  *
  * @param ahead those on the head's branch beyond the next tip
  * @param abandoned the served blocks that the ledger has left
- * @param lost those that the ledger left before they were served, oldest first. No replica promises to keep them
+ * @param lost those that the ledger left before they were served, oldest first. The ledger may return to them
  * @param staged children before their parents
  */
 public record BlockRoles(
@@ -47,6 +47,11 @@ public record BlockRoles(
                 abandoned,
                 lost,
                 staged);
+    }
+
+    /** Those that were never served and are off the head's branch, in the order in which they give way. Any may be a post's second copy. */
+    public List<BlockInfo> side() {
+        return Stream.concat(lost.stream(), staged.stream()).toList();
     }
 
     /** Whether nothing waits for this block yet. */

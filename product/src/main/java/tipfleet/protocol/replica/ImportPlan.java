@@ -168,12 +168,8 @@ public record ImportPlan(
                 wanted.add(entry.block());
             }
         }
-        // The ledger may return to an abandoned branch, so its blocks stay while there is room.
-        for (Registered entry : chain.blocks().reversed()) {
-            if (wanted.fits(entry.block())) {
-                wanted.keepIfStored(entry.block());
-            }
-        }
+        // The ledger may return to an abandoned branch, so the same holds for its blocks.
+        chain.blocks().forEach(entry -> wanted.keepIfStored(entry.block()));
     }
 
     /** New blocks are pushed to a replica that is behind too. If it dropped them, it would have to outrun the ledger. */

@@ -5,9 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
@@ -21,7 +21,7 @@ import tipfleet.storage.blockfile.EncodedBlock;
  * may still be damaged at rest, so whoever lets the last other copy go must first {@linkplain #isSound read it back}.
  */
 public final class ArchivedBlocks {
-    private static final Codec<Finality> FINALITY = new Codec<>(Finality.class);
+    private static final Codec<StagedMark> MARKS = new Codec<>(StagedMark.class);
 
     private final ObjectStore archive;
     private final String suffix;
@@ -79,30 +79,31 @@ public final class ArchivedBlocks {
     /**
      * Like {@link #put}, for a block that may never be served. Its mark goes first, so that a crash cannot leave it looking like a tip
      * that the log has lost. A file that is there already may be such a tip, and gets no mark.
-     *
-     * @param given what the block was posted with. The mark keeps it, since another feed may finish the branch
      */
-    public BlockInfo stage(EncodedBlock block, Finality given, Duration timeout) throws ArchiveAwayException {
+    public BlockInfo stage(EncodedBlock block, StagedMark given, Duration timeout) throws ArchiveAwayException {
         BlockInfo info = block.info();
-        if (archive.stat(key(info), timeout).isEmpty()) {
+        if (archive.stat(key(info), timeout).isEmpty()
+                || stagedMark(info.hash(), info.digest(), timeout)
+                        .filter(StagedMark::unconfirmed)
+                        .isPresent()) {
             byte[] content =
-                    given.equals(Finality.NONE) ? new byte[0] : ChecksummedFrames.frame(FINALITY.encode(given));
+                    given.equals(StagedMark.PLAIN) ? new byte[0] : ChecksummedFrames.frame(MARKS.encode(given));
             archive.put(ArchiveKeys.stagedMark(info.hash(), info.digest()), content, timeout);
         }
         return put(block, timeout);
     }
 
     /** What that block was first {@linkplain #stage staged} with. */
-    public Finality stagedFinality(BlockInfo block, Duration timeout) throws ArchiveAwayException {
-        String key = ArchiveKeys.stagedMark(block.hash(), block.digest());
-        byte[] content = archive.get(key, timeout).orElse(new byte[0]);
-        if (content.length == 0) {
-            return Finality.NONE;
+    public Optional<StagedMark> stagedMark(Hash hash, Hash digest, Duration timeout) throws ArchiveAwayException {
+        String key = ArchiveKeys.stagedMark(hash, digest);
+        Optional<byte[]> content = archive.get(key, timeout);
+        if (content.isEmpty() || content.get().length == 0) {
+            return content.map(_ -> StagedMark.PLAIN);
         }
-        return ChecksummedFrames.scan(content).payloads().stream()
+        return Optional.of(ChecksummedFrames.scan(content.get()).payloads().stream()
                 .findFirst()
-                .map(FINALITY::decode)
-                .orElseThrow(() -> new ArchiveAwayException(key + " is damaged; delete it"));
+                .map(MARKS::decode)
+                .orElseThrow(() -> new ArchiveAwayException(key + " is damaged; delete it")));
     }
 
     /**

@@ -29,6 +29,10 @@ public final class ArchivedRewinds {
         return digest;
     }
 
+    public boolean has(Hash digest) throws IOException {
+        return archive.stat(PREFIX + digest, TIMEOUT).isPresent();
+    }
+
     public RewindPlan get(Hash digest) throws IOException {
         for (String suffix : List.of("", ArchiveKeys.SPARE)) {
             byte[] content =

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
@@ -187,25 +188,48 @@ public final class ArchivedLog {
         return found.isEmpty() ? null : found.getLast();
     }
 
+    /** The settled block of that height on the final chain, or null. */
+    public @Nullable BlockInfo finalAt(long height) throws IOException {
+        List<Settled> found = new ArrayList<>();
+        Visitor match = entry -> {
+            if (!entry.abandoned() && entry.block().height() == height) {
+                found.add(entry);
+            }
+        };
+        forEach(forgotten, chain.settledCount(), match);
+        if (found.isEmpty() && forgotten > 0) {
+            Catalog catalog = catalogs.read();
+            List<SizedRun> covering = catalog.runs(Indexes.BLOCKS).reversed().stream()
+                    .filter(each ->
+                            each.run().first() <= height && height <= each.run().last())
+                    .toList();
+            findIn(covering, RunKey.ofHeight(catalog.shards(), height), catalog).ifPresent(found::add);
+            if (found.isEmpty()) {
+                forEach(catalog.settledCount(), forgotten, match);
+            }
+        }
+        return found.isEmpty() ? null : found.getLast().block();
+    }
+
     /** A base has no spare, so if it cannot be read, all the runs are. */
     private Optional<Settled> findSealed(Hash hash, Catalog catalog) throws IOException {
+        RunKey key = RunKey.of(catalog.shards(), hash);
         List<SizedRun> all = catalog.runs(Indexes.BLOCKS).reversed();
         List<SizedRun> bases = catalog.runs(Objects.requireNonNull(Indexes.BLOCKS.base()));
         try {
             return findIn(
                     Stream.concat(all.stream().filter(each -> !catalog.isFolded(each.run())), bases.stream())
                             .toList(),
-                    hash,
+                    key,
                     catalog);
         } catch (DamagedFileException | ArchivedRuns.MissingPartException e) {
-            return findIn(all, hash, catalog);
+            return findIn(all, key, catalog);
         }
     }
 
-    private Optional<Settled> findIn(List<SizedRun> newestFirst, Hash hash, Catalog catalog) throws IOException {
+    private Optional<Settled> findIn(List<SizedRun> newestFirst, RunKey key, Catalog catalog) throws IOException {
         for (SizedRun each : newestFirst) {
-            Optional<Settled> found = lookUp(each.run(), catalog, RunKey.of(catalog.shards(), hash))
-                    .filter(entry -> entry.sequence() < forgotten);
+            Optional<Settled> found = lookUp(each.run(), catalog, key).filter(entry -> entry.sequence() < forgotten);
             if (found.isPresent()) {
                 return found;
             }

@@ -19,7 +19,7 @@ import tipfleet.storage.duty.TaskStep;
 /**
  * Frees room in the window, for a disk that cannot hold all of it. Any thread may use it.
  *
- * <p>A block of a lost fork is simply discarded. A staged one may be the second copy that its post was promised, so the archive gets it
+ * <p>A block that is staged, or of a lost fork, may be the second copy that its post was promised, so the archive gets it
  * first. Any other is <i>offloaded</i>: once the archive's copy has been read back, its file is deleted. Its
  * index stays in memory, so the replica still holds the block, and queries and sealing read it in the archive.
  */
@@ -45,14 +45,13 @@ final class WindowRoom {
     /** Once this returns, no block that has ceased to be a side block is discarded. */
     synchronized void assign(BlockRoles newer) {
         roles = newer;
-        pending.retainAll(newer.staged());
+        pending.retainAll(newer.side());
     }
 
     /** Asks nothing of the archive. */
     synchronized boolean discardLostBlock() throws IOException {
-        Optional<BlockInfo> block = stored(Stream.concat(
-                        roles.lost().stream(), roles.staged().stream().filter(pending::contains)))
-                .findFirst();
+        Optional<BlockInfo> block =
+                stored(roles.side().stream().filter(pending::contains)).findFirst();
         if (block.isPresent()) {
             discardIfSide(block.get());
         }
@@ -61,7 +60,7 @@ final class WindowRoom {
 
     /** Throws if the archive is away. */
     boolean discardStagedBlock() throws IOException {
-        BlockInfo block = stored(roles.staged().stream()).findFirst().orElse(null);
+        BlockInfo block = stored(roles.side().stream()).findFirst().orElse(null);
         if (block == null) {
             return false;
         }
@@ -72,7 +71,7 @@ final class WindowRoom {
 
     /** Staged blocks that take more room than is left go to the archive early, so that they can give way during an outage. */
     private TaskStep archiveStagedBlock() throws IOException {
-        List<BlockInfo> staged = stored(roles.staged().stream()).toList();
+        List<BlockInfo> staged = stored(roles.side().stream()).toList();
         Optional<BlockInfo> next =
                 staged.stream().filter(block -> !pending.contains(block)).findFirst();
         if (next.isEmpty() || staged.stream().mapToLong(BlockInfo::sizeBytes).sum() <= budget.cacheLimitBytes()) {

@@ -155,7 +155,14 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                             null));
                 }
             }
-            case FromFeed.Register(BlockInfo block, PostTerms placement, long request, Long _, String _, var _) -> {
+            case FromFeed.Register(
+                    BlockInfo block,
+                    PostTerms placement,
+                    long request,
+                    Long _,
+                    String _,
+                    var _,
+                    var _) -> {
                 PostRules rules = new PostRules(maxAhead, stagingRoom, PostRules.editionFor(chain));
                 Verdict verdict = rules.judge(chain, block, placement);
                 LedgerStatus said = rules.statusAfter(chain, block, placement, verdict);

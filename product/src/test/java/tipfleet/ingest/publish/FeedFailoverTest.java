@@ -63,4 +63,34 @@ class FeedFailoverTest {
                 .hasMessage("down");
         assertThat(asked).containsExactly(FIRST, SECOND);
     }
+
+    @Test
+    void theTimeThatAFeedSpendsCheckingABranchUsesNoPatience() throws Exception {
+        Failover.Call<URI> call = feed -> {
+            if (tries.incrementAndGet() == 1) {
+                Thread.sleep(3_000);
+                throw new ApiException(503, "checking_branch", "reading");
+            } else if (tries.get() == 2) {
+                throw new IOException("restarting");
+            }
+            return feed;
+        };
+
+        assertThat(new Failover(List.of(FIRST), Duration.ofSeconds(3)).call(call, LONG))
+                .isEqualTo(FIRST);
+    }
+
+    @Test
+    void aPostThatIsNoLongerWantedIsNotRepeated() {
+        Failover.Call<URI> call = feed -> {
+            asked.add(feed);
+            throw new ApiException(503, "checking_branch", "reading");
+        };
+
+        assertThatThrownBy(() -> new Failover(List.of(FIRST), LONG).call(call, LONG, () -> {
+                    throw new IllegalStateException("the node has left");
+                }))
+                .hasMessageContaining("the node has left");
+        assertThat(asked).hasSize(1);
+    }
 }

@@ -438,7 +438,11 @@ class CoordinatorTest implements Effects {
                 fromFeed(
                         feed,
                         news(new PostNews(
-                                0, trouble.equals("refusal"), trouble.equals("deafness") ? SECOND : 0, null)));
+                                0,
+                                trouble.equals("refusal"),
+                                trouble.equals("deafness") ? SECOND : 0,
+                                null,
+                                List.of())));
         }
 
         assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
@@ -488,7 +492,7 @@ class CoordinatorTest implements Effects {
                 switch (standing) {
                     case "provisional" -> new FromFeed.Register(rival, PostTerms.PLAIN);
                     case "head" -> new FromFeed.Register(rival);
-                    default -> news(new PostNews(0, true, 0, new ForkOffer(rival, chain().headMovedAt())));
+                    default -> news(new PostNews(0, true, 0, new ForkOffer(rival, chain().headMovedAt()), List.of()));
                 });
 
         pass(29 * SECOND, first, second);
@@ -505,6 +509,25 @@ class CoordinatorTest implements Effects {
         pass(200 * MILLISECOND, first, second);
         assertThat(coordinator.status(now).forkOverdue()).isFalse();
         assertThat(first.lastGrant().forkTooDeep()).isFalse();
+    }
+
+    @Test
+    void aFileThatAnotherFeedMayDeleteIsNoSecondCopy() {
+        Inbox<ToFeed> other = otherFeed();
+        BlockInfo block = ledger.childOf(serveNext());
+        List<Hash> digests = List.of(block.digest());
+        FromFeed awaiting = new FromFeed.Heartbeat(digests, null, digests, false, List.of());
+        fromFeed(other, new FromFeed.Register(block, PostTerms.HEAD.onlyAfter(block.hash())));
+        fromFeed(feed, new FromFeed.Register(block));
+        fromFeed(feed, awaiting);
+        fromFeed(
+                other,
+                new FromFeed.Heartbeat(
+                        digests, null, List.of(), false, List.of(), new PostNews(0, false, 0, null, digests)));
+        assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
+
+        fromFeed(other, new FromFeed.Heartbeat(digests));
+        assertThat(feed.all(ToFeed.Copied.class)).hasSize(1);
     }
 
     @Test

@@ -80,6 +80,18 @@ class RewindTest extends PostedLog {
     }
 
     @Test
+    void aChildOfAForgottenAbandonedBlockIsAForkThatIsTooDeep() {
+        serveLine(30);
+        BlockInfo child = blocks.block(500, new Hash(9, 9, 9, 9));
+        assertThat(post(child, returning())).isEqualTo(Verdict.UNKNOWN_PARENT);
+
+        assertThat(apply(
+                        new Command.RegisterBlock(child, returning(), 64, 1, edition, 0, null, false, List.of(), true)))
+                .isEqualTo(Verdict.FORK_TOO_DEEP);
+        assertThat(state.ledgerStatus()).isEqualTo(LedgerStatus.LOST);
+    }
+
+    @Test
     void aFrozenChainTakesNoPostAndNoChoice() {
         List<BlockInfo> old = serveLine(30);
         BlockInfo head = blocks.childOf(old.getLast());

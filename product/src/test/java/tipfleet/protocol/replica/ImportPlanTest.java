@@ -79,7 +79,7 @@ class ImportPlanTest {
     }
 
     @Test
-    void forkDuringAHeldTipPushesOutTheDeadBranch() {
+    void forkDuringAHeldTipIsImportedAndLeavesTheDeadBranchToTheStore() {
         BlockInfo first = chain.add(null);
         BlockInfo tip = chain.serve(chain.add(first));
         BlockInfo dead = chain.add(tip);
@@ -89,7 +89,7 @@ class ImportPlanTest {
         ImportPlan plan = plan(first, tip, dead, newerDead);
 
         assertThat(plan.fetch()).containsExactly(rival);
-        assertThat(plan.discard()).hasSize(1).isSubsetOf(dead, newerDead);
+        assertThat(plan.discard()).isEmpty();
     }
 
     @Test

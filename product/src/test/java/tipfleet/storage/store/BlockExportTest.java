@@ -33,6 +33,7 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedRewinds;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
@@ -241,7 +242,7 @@ class BlockExportTest {
     }
 
     private static BlockInfo stage(Archive archive, Block block) throws IOException {
-        return new ArchivedBlocks(archive).stage(EncodedBlock.of(block), Finality.NONE, Archives.TIMEOUT);
+        return new ArchivedBlocks(archive).stage(EncodedBlock.of(block), StagedMark.PLAIN, Archives.TIMEOUT);
     }
 
     /** All but the last are settled. */
