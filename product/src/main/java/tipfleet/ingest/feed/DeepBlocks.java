@@ -51,7 +51,7 @@ final class DeepBlocks {
     private final OldBlocks oldBlocks;
     private final Spool spool;
     private final RewindCopies copies;
-    private final ArchiveMender mender;
+    private final BranchMender mender;
     private final Map<Hash, BlockInfo> unserved = new ConcurrentHashMap<>();
     private final Map<Hash, StagedMark> stored = new ConcurrentHashMap<>();
     private final Map<Hash, Finality> marks = new ConcurrentHashMap<>();
@@ -67,7 +67,7 @@ final class DeepBlocks {
             OldBlocks oldBlocks,
             Spool spool,
             RewindCopies copies,
-            ArchiveMender mender) {
+            BranchMender mender) {
         this.copies = copies;
         this.mender = mender;
         this.head = head;

@@ -65,7 +65,7 @@ final class Rewinds implements AutoCloseable {
     private final OldBlocks oldBlocks;
     private final Spool spool;
     private final RewindCopies copies;
-    private final ArchiveMender mender;
+    private final BranchMender mender;
     private final ExecutorService checker =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     private final Map<Offer, Future<RewindAttempt.Checked>> checks = new ConcurrentHashMap<>();
@@ -79,7 +79,7 @@ final class Rewinds implements AutoCloseable {
             OldBlocks oldBlocks,
             Spool spool,
             RewindCopies copies,
-            ArchiveMender mender) {
+            BranchMender mender) {
         this.copies = copies;
         this.mender = mender;
         this.registrar = registrar;

@@ -1,5 +1,6 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.storage.archive.ReadBack;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.relay.Relay;
 
 /** Makes sure that the archive has a sound copy of a block, from whatever else has one. Safe for any thread. */
-final class ArchiveMender {
+final class BranchMender {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FROM_REPLICAS = Duration.ofSeconds(5);
 
@@ -44,7 +45,7 @@ final class ArchiveMender {
         }
     };
 
-    ArchiveMender(ObjectStore archive, List<Spool> spools, Relay relay, Registrar registrar) {
+    BranchMender(ObjectStore archive, List<Spool> spools, Relay relay, Registrar registrar) {
         blocks = new ArchivedBlocks(archive);
         parity = new ProtectedBlocks(archive);
         this.spools = spools;
@@ -56,7 +57,7 @@ final class ArchiveMender {
     boolean makeSound(BlockInfo block) throws IOException {
         return blocks.isSound(block, TIMEOUT)
                 || fromSpool(block)
-                || parity.mend(block, drafts)
+                || ReadBack.isKnown(() -> parity.mend(block, drafts))
                 || drafts.withScratch(block.sizeBytes(), file -> fromReplicas(block, file));
     }
 
