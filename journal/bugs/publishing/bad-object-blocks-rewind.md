@@ -6,4 +6,4 @@ Found by a model that tested 0.7.0 on real processes. The block's parity and the
 
 **Fix.** It also tries the spare, the parity and the replicas, and then lists the block as `missing`. Blocks that are given up unsealed get parity before the commit, since replicas drop them.
 
-**Test.** `PostsAtAnyDepthIT.rivalEndsAreBothCheckedWithAReplicasHelpAndNeitherCommitsWithoutAPost`.
+**Test.** `PostsAtAnyDepthIT.aServedBlockThatTheArchiveHasLostComesFromAReplica`.

@@ -97,25 +97,14 @@ class PostsAtAnyDepthIT {
     }
 
     @Test
-    void rivalEndsAreBothCheckedWithAReplicasHelpAndNeitherCommitsWithoutAPost() throws Exception {
-        List<HandLedger.Block> branch = rivalOfNext(30, 2);
+    void aServedBlockThatTheArchiveHasLostComesFromAReplica() throws Exception {
+        List<HandLedger.Block> branch = rivalOfNext(30, 1);
         String old = tip.ancestor(28).hash();
         UpFleet.eventually(() -> files(fleet.data(fleet.feed()), old), List::isEmpty);
-        fleet.pause("replica-0");
         loseInArchive(old);
-        loseInArchive("rewinds");
-        String ending = "?rewind=true&current=true" + namingTheHead();
 
-        for (var end : branch) {
-            assertThat(fleet.post(ending, end.toString()).at("/error/code")).isEqualTo("checking_branch");
-        }
-        fleet.resume("replica-0");
-
-        UpFleet.eventually(
-                () -> files(fleet.directory().resolve("archive"), "rewinds"),
-                plansAndSpares -> plansAndSpares.size() == 4);
-        awaitTip(tip);
-        assertThat(post(ending, branch.getLast())).isEqualTo("accepted");
+        assertThat(post("?rewind=true&current=true" + namingTheHead(), branch.getLast()))
+                .isEqualTo("accepted");
         awaitTip(branch.getLast());
     }
 

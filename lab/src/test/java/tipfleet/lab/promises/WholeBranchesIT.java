@@ -79,8 +79,12 @@ class WholeBranchesIT {
             Launcher.Result late = publish(directory, byHand);
             assertThat(late.out()).contains("abandoned 106:").doesNotContain("tip 106:");
 
-            // Half of the run's room, which is a tenth of the budget, and a little more.
-            Block large = withData(ledger.after(forkPoint, 0), 11_000_000);
+            // Each takes over half of the room for a run on the head, which is a tenth of the budget. A fork has no
+            // such limit.
+            Block rival = withData(ledger.after(forkPoint, 0), 11_000_000);
+            stage(rival);
+            stage(withData(ledger.after(rival, 0), 11_000_000));
+            Block large = withData(ledger.after(byCommand.getLast(), 0), 11_000_000);
             stage(large);
             assertThat(fleet.offer("?head=false", withData(ledger.after(large, 0), 11_000_000))
                             .at("/error/code"))

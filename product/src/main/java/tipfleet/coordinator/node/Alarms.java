@@ -78,7 +78,7 @@ final class Alarms {
             alarms.add(new Alarm(
                     "fork_not_followed",
                     "a fork was posted as the head over %d s ago, and the old branch is still served; see the other alarms, and the publisher's log"
-                            .formatted(NANOSECONDS.toSeconds(Timing.FORK_PATIENCE))));
+                            .formatted(Timing.FORK_PATIENCE / Timing.SECOND)));
         }
         Rewind rewind = seen.status().chain().rewind();
         if (rewind != null) {

@@ -1,6 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.storage.archive.ReadBack;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.relay.Relay;

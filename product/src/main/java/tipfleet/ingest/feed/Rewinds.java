@@ -3,14 +3,9 @@ package tipfleet.ingest.feed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -51,11 +46,6 @@ final class Rewinds implements AutoCloseable {
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    /** What was read back is read again after so long a time with no check running . */
-    private static final Duration STALE = Duration.ofMinutes(1);
-
-    private static final int MAX_CHECKS = 16;
-
     /** A whole branch's end, and the permit under which it is tried. */
     private record Offer(
             BlockInfo end, PostTerms terms, @Nullable RewindPermit permit) {}
@@ -66,11 +56,9 @@ final class Rewinds implements AutoCloseable {
     private final Spool spool;
     private final RewindCopies copies;
     private final BranchMender mender;
-    private final ExecutorService checker =
-            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
-    private final Map<Offer, Future<RewindAttempt.Checked>> checks = new ConcurrentHashMap<>();
+    private final CheckQueue<Offer, RewindAttempt.Checked> checks = new CheckQueue<>();
     private final AtomicReference<@Nullable Offer> offer = new AtomicReference<>();
-    private volatile long checkedNanos = System.nanoTime();
+
     private @Nullable DeepBlocks blocks;
 
     Rewinds(
@@ -171,7 +159,7 @@ final class Rewinds implements AutoCloseable {
 
     @Override
     public void close() {
-        checker.shutdownNow();
+        checks.close();
     }
 
     /** No timer ends a burst of plain posts, since a publisher of so many blocks may well pause. */
@@ -190,8 +178,7 @@ final class Rewinds implements AutoCloseable {
         if (blocks == null || !chain.isHead(blocks.head())) {
             blocks = new DeepBlocks(
                     chain.headBranch().getLast().hash(), new ArchivedBlocks(archive), oldBlocks, spool, copies, mender);
-            checks.values().forEach(check -> check.cancel(true));
-            checks.clear();
+            checks.cancelAll();
         }
         return blocks;
     }
@@ -207,9 +194,12 @@ final class Rewinds implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + hold.toNanos();
         try {
             while (!attempt.isDone(registrar.awaitChain())) {
+                if (checks.dropStaleResults()) {
+                    deep.forgetReadings();
+                }
                 RewindAttempt.Checked checked =
-                        check(whole, attempt, deep).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-                checks.remove(whole);
+                        checks.join(whole, attempt::check).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                checks.forget(whole);
                 if (checked.request() == null && mayBeEarly.getAsBoolean()) {
                     throw PostRefusals.checkingBranch();
                 }
@@ -225,36 +215,13 @@ final class Rewinds implements AutoCloseable {
         } catch (IOException e) {
             throw archiveAway(e);
         } catch (ExecutionException e) {
-            checks.remove(whole);
+            checks.forget(whole);
             throw switch (e.getCause()) {
                 case ApiException refusal -> refusal;
                 case IOException failure -> archiveAway(failure);
                 case null, default -> new IllegalStateException(e);
             };
         }
-    }
-
-    /** A retry joins the check that its first post began. */
-    private synchronized Future<RewindAttempt.Checked> check(Offer whole, RewindAttempt attempt, DeepBlocks deep) {
-        if (System.nanoTime() - checkedNanos > STALE.toNanos()
-                && checks.values().stream().allMatch(Future::isDone)) {
-            checks.clear();
-            deep.forgetReadings();
-        }
-        if (!checks.containsKey(whole)
-                && checks.size() >= MAX_CHECKS
-                && !checks.values().removeIf(Future::isDone)) {
-            throw PostRefusals.checkingBranch();
-        }
-        return checks.computeIfAbsent(
-                whole,
-                _ -> checker.submit(() -> {
-                    try {
-                        return attempt.check();
-                    } finally {
-                        checkedNanos = System.nanoTime();
-                    }
-                }));
     }
 
     private static ApiException archiveAway(IOException cause) {

@@ -141,6 +141,10 @@ final class ChainCopier {
         Stride end = Stride.confirmed(List.of(readChild(sent.last(), ledger)), node);
         Block last = end.blocks().getLast();
         sightings.has(last.hash());
+        if (ledger.branchOf(head).contains(last.hash()) || fleet.chain().has(last.header())) {
+            // Its post would say that the ledger has rolled back to that block.
+            throw new NodeException(client + " has gone back to the fleet's branch");
+        }
         try {
             Finality marks = Marks.highest(end.marks(), marksUpTo(base.height(), ledger));
             requireTaken(branch.finish(last, marks, () -> node.requireCanonical(last.header())), last);

@@ -80,6 +80,10 @@ final class FleetChain {
         return block.isNull() ? Optional.empty() : Optional.of(CheckedBlock.summary(block));
     }
 
+    boolean has(BlockHeader block) throws InterruptedException {
+        return blockAt(block.height()).equals(Optional.of(block));
+    }
+
     /** This process has just given an empty fleet its first block. */
     void started(long id, BlockHeader first) {
         chainId = id;

@@ -294,7 +294,7 @@ final class FollowLoop implements Runnable {
                 .filter(shared -> !blocks.isAnvil() || shared.height() > firstHeight)
                 .orElseThrow(
                         () -> new NodeException(client + " has forked at the fleet's first block" + NEEDS_EMPTY_FLEET));
-        if (base.height() >= highest) {
+        if (base.height() >= highest || fleet.chain().has(node.header(base.height() + 1))) {
             throw new NodeException(client + " has changed its branch again");
         }
         ForkPoint.requireAllowed(base, head, ledger);

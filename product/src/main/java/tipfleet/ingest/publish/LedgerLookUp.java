@@ -5,10 +5,10 @@ import tipfleet.protocol.ledger.BlockHeader;
 
 /** What a feed tells a publisher of the blocks that the fleet holds. */
 public final class LedgerLookUp {
-    /** @param block null if the tip's branch has none of that height */
+    /** The block is null if the tip's branch has none of that height */
     public record Header(@Nullable BlockHeader block) {}
 
-    /** @param chainId as a recent block was published with it, or null */
+    /** The id as a recent block was published with it, or null */
     public record ChainName(@Nullable String chainId) {}
 
     private LedgerLookUp() {}

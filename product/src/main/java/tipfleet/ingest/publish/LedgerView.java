@@ -44,7 +44,7 @@ public record LedgerView(
     }
 
     /** That block and its ancestors, as far as they are among {@code blocks}. */
-    Set<Hash> branchOf(@Nullable BlockHeader last) {
+    public Set<Hash> branchOf(@Nullable BlockHeader last) {
         Set<Hash> branch = new HashSet<>();
         Hash wanted = last == null ? null : last.hash();
         for (BlockHeader block : blocks.reversed()) {
