@@ -13,3 +13,4 @@
 - [One outsized part shrank the cache until the next start](large-part-shrinks-cache-for-good.md)
 - [A replica of 0.4.0 that started late waited until nearly all of history was uploaded](late-folder-waits-for-uploads.md)
 - [Replicas that had all been wiped filled their disks with the wrong blocks, and never served again](wiped-replicas-fill-their-budget.md)
+- [A full replica offloaded an unserved block to where nobody looked for it](offloaded-unserved-block-is-stranded.md)

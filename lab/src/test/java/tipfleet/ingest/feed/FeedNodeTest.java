@@ -65,6 +65,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -887,6 +888,18 @@ class FeedNodeTest {
         await().atMost(EVENTUALLY)
                 .untilAsserted(() -> assertThat(bucket.keys()).noneMatch(key -> key.startsWith("pending/")));
         assertThat(archiveKey(second.hash())).startsWith("blocks/");
+    }
+
+    @Test
+    void anAcceptedBlockThatAFullReplicaHasOffloadedOutlastsItsFeedsDisk() throws Exception {
+        Block second = blocks.child(first, 1);
+        client.publish(second);
+        new ArchivedBlocks(bucket).put(EncodedBlock.of(second), EVENTUALLY);
+
+        feed.close();
+        startFeed("wiped");
+
+        await().atMost(EVENTUALLY).until(() -> client.ledger().missing().equals(List.of(first.hash())));
     }
 
     @Test

@@ -40,6 +40,10 @@ final class PendingBlocks {
 
     private final ObjectStore archive;
     private final ArchivedBlocks copies;
+
+    /** Where an unserved block may be. A replica that is out of room offloads one of the head's branch as it does any other. */
+    private final List<ArchivedBlocks> places;
+
     private final Registrar registrar;
     private final Spool spool;
     private final Map<Hash, BlockInfo> known = new ConcurrentHashMap<>();
@@ -48,7 +52,9 @@ final class PendingBlocks {
 
     PendingBlocks(ObjectStore archive, Registrar registrar, Spool spool) {
         this.archive = archive;
-        copies = new ArchivedBlocks(archive).pending();
+        ArchivedBlocks offloaded = new ArchivedBlocks(archive);
+        copies = offloaded.pending();
+        places = List.of(copies, offloaded, offloaded.spares());
         this.registrar = registrar;
         this.spool = spool;
     }
@@ -74,8 +80,10 @@ final class PendingBlocks {
             try {
                 List<BlockInfo> unserved = chain.unserved();
                 for (BlockInfo block : unserved) {
-                    if (registrar.missing().blocks().contains(block.hash()) && !spool.has(block)) {
-                        restore(block);
+                    for (ArchivedBlocks place : places) {
+                        if (registrar.missing().blocks().contains(block.hash()) && !spool.has(block)) {
+                            restore(block, place.key(block));
+                        }
                     }
                 }
                 deleteAllBut(unserved, uploaded);
@@ -86,10 +94,10 @@ final class PendingBlocks {
         return REST;
     }
 
-    private void restore(BlockInfo block) throws IOException {
+    private void restore(BlockInfo block, String key) throws IOException {
         Path draft = spool.draft();
         try {
-            if (archive.download(copies.key(block), draft, Deadline.forTransfer(block.sizeBytes(), TIMEOUT))) {
+            if (archive.download(key, draft, Deadline.forTransfer(block.sizeBytes(), TIMEOUT))) {
                 BlockFile.verify(draft, block);
                 spool.restore(block, draft);
                 known.put(block.hash(), block);
@@ -97,7 +105,9 @@ final class PendingBlocks {
             }
         } catch (DamagedFileException e) {
             LOG.warn("the archive's copy of block {} is damaged; publishing it again restores it", block);
-            archive.delete(copies.key(block), TIMEOUT);
+            if (key.equals(copies.key(block))) {
+                archive.delete(key, TIMEOUT);
+            }
         } finally {
             Files.deleteIfExists(draft);
         }
