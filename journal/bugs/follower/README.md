@@ -48,3 +48,4 @@
 - [After a deep rollback of anvil, the follower repeated `the node has no block`](anvil-gap-stops-rewind.md)
 - [The follower needed a serving replica to end a lost ledger](follower-needs-replicas.md)
 - [A return to a long abandoned branch was never followed](return-to-long-branch.md)
+- [The follower lost the ledger by rewinding to the fleet's own block](rewind-to-own-block.md)

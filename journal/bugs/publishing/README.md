@@ -63,3 +63,5 @@
 - [A return to the branch that a rewind left raised no alarm](return-gets-unknown-parent.md)
 - [During a rewind, a report of a lost ledger got 200 and was ignored](report-ignored-in-rewind.md)
 - [A repeated post got the wrong status](repeat-gets-wrong-status.md)
+- [A hung replica made the feed call abandoned blocks `tip`](hung-replica-calls-dead-block-tip.md)
+- [On a pipe that never rests, `publish` could hold or cut a fork](busy-pipe-holds-or-cuts-fork.md)

@@ -101,7 +101,8 @@ final class PublishCommand implements Callable<Integer> {
                                 .toList());
                     }
                     postedAlready--;
-                    if (mayBeLive && times.endsFork(next.block().header(), publisher.holdsBlockBack(), Instant.now())) {
+                    boolean pastFork = times.endsFork(next.block().header(), publisher.holdsBlockBack(), Instant.now());
+                    if (mayBeLive && publisher.hasOutgrownHead() && (pastFork || end.isOverdue(System.nanoTime()))) {
                         publisher.finishBranch();
                     }
                     end.blockCame(publisher.hasOutgrownHead(), System.nanoTime());

@@ -120,16 +120,31 @@ class FollowerRewindIT extends FollowerFixture {
     }
 
     @Test
+    void aNodeThatReturnsWhileItsForkIsSoughtLosesNoLedger() throws Exception {
+        Anvil twin = startWithShortRival(20);
+        Child follower = follow();
+        answers().awaitTip();
+        AtomicBoolean returned = new AtomicBoolean();
+
+        // The search for the fork ends at the last shared block.
+        proxy.script = (method, params) -> {
+            boolean atBase = method.equals("eth_getBlockByNumber")
+                    && params.get(0).stringValue().equals("0x3");
+            returned.compareAndSet(false, atBase);
+            return (returned.get() ? anvil : twin).answer(method, params);
+        };
+        await().atMost(Child.PATIENCE).untilTrue(returned);
+        anvil.mine(1, random);
+
+        answers().assertCatchesUp();
+        assertThat(follower.output()).doesNotContain("The fleet rewinds");
+    }
+
+    @Test
     void aReturnToALongBranchThatWasServedIsFollowed() throws Exception {
-        String[] options = {FIXED_GENESIS[0], FIXED_GENESIS[1], "--slots-in-an-epoch", "10000"};
-        anvil = startAnvil(options);
-        Anvil twin = startAnvil(options);
-        Stream.of(anvil, twin).forEach(node -> node.mine(3, new Random(2)));
-        startFleet(1);
-        replace(0, 45);
+        Anvil twin = startWithShortRival(45);
         follow();
         answers().awaitTip();
-        twin.mine(2, random);
         proxy.script = twin::answer;
         new FleetAnswers(answers().url(), twin, random).awaitTip();
 
@@ -137,6 +152,18 @@ class FollowerRewindIT extends FollowerFixture {
         proxy.script = anvil::answer;
 
         answers().assertCatchesUp();
+    }
+
+    /** Returns a node with two blocks in place of that many. */
+    private Anvil startWithShortRival(int depth) throws Exception {
+        String[] options = {FIXED_GENESIS[0], FIXED_GENESIS[1], "--slots-in-an-epoch", "10000"};
+        anvil = startAnvil(options);
+        Anvil twin = startAnvil(options);
+        Stream.of(anvil, twin).forEach(node -> node.mine(3, new Random(2)));
+        startFleet(1);
+        replace(0, depth);
+        twin.mine(2, random);
+        return twin;
     }
 
     private void start(int slotsInAnEpoch) throws Exception {

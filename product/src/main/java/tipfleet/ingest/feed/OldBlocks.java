@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ImportedPast;
@@ -101,8 +102,8 @@ final class OldBlocks implements AutoCloseable {
         if (forgotten == 0 && past == null) {
             return new LookUp(chain.settledCount(), CompletableFuture.completedFuture(Optional.empty()));
         }
-        String path =
-                "/v1/stored/" + block + "?settled=" + forgotten + (past == null ? "" : "&from=" + past.firstHeight());
+        String path = "/v1/stored/" + block + "?settled=" + forgotten + "&generation="
+                + Terms.generation(chain.version()) + (past == null ? "" : "&from=" + past.firstHeight());
         List<Callable<Optional<Stored>>> questions = new ArrayList<>();
         for (Peer replica : replicas.get()) {
             // Cancelling the slower questions would close their connections, and each would need a new TLS handshake.

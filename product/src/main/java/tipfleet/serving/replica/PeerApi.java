@@ -49,6 +49,7 @@ final class PeerApi {
         });
         server.route("GET", "/v1/stored/*", call -> {
             requireProved(proved);
+            requireSameGeneration(call, store);
             describe(call, store, caughtUp.getAsBoolean());
         });
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -336,6 +337,9 @@ class DroppedBlockTest {
             assertThat(PeerApi.settled(api, peer, 0, store.generation(), Duration.ofMinutes(1)))
                     .hasSize(1);
             assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, store.generation() + 1, Duration.ofMinutes(1)))
+                    .isInstanceOf(ApiException.class);
+            URI later = api.uri(peer.api(), "/v1/stored/" + first.hash() + "?generation=" + (store.generation() + 1));
+            assertThatThrownBy(() -> api.get(later, PeerApi.Stored.class, Duration.ofMinutes(1)))
                     .isInstanceOf(ApiException.class);
         }
     }
