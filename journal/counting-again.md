@@ -10,9 +10,12 @@ Release 0.7.0's histories [lacked the parties that only logs name](bugs/serving/
 | A new index of just the missing parties | It would have the same owner as the history. But histories would again be refused while it was filled in |
 | Merge each page with `EVENTS` | Chosen. That index has every transfer's parties already, so an upgrade from 0.7.0 refuses no history |
 
-The merge searches only the heights that the page spans, and reads no transaction that the page has. It skips the newest blocks while they have no `ethereum` member.
+The merge searches only the heights that the page spans, and reads no transaction that the page has. Etherscan's `txlist` shows no such transaction, and does not merge.
 
-**Cost.** A page that reaches sealed history makes one more search. In a large fleet another replica owns that key, so it is a hop. A fleet from before 0.7.0 refuses such pages with `indexing` until `EVENTS` is filled in.
+At first the merge searched each unsealed block's events too. A model that tested it published thirty 25 MB blocks of NFT transfers. Their events did not fit the cache, so every history read blocks again, and was refused.
+Now each unsealed block with an `ethereum` member keeps a table of just these parties, in a cache of its own. Whole addresses would take 3 MB for such a block, so it has eight bytes for each, and a count reads the few transactions that they name.
+
+**Cost.** A page that reaches sealed history makes one more search. In a large fleet another replica owns that key, so it is a hop. The first histories after a new Ethereum block wait until its logs have been parsed. A fleet from before 0.7.0 refuses such pages with `indexing` until `EVENTS` is filled in.
 
 ## Counts
 

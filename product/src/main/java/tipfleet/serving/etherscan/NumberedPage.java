@@ -61,8 +61,7 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
     record Transactions(Address account) implements Source<Transaction> {
         @Override
         public Page<Placed<Transaction>> page(Paging paging, ChainView chain) {
-            Page<StoredTransaction> page =
-                    new HistoryRead(account, paging).page(chain).orElseThrow(IllegalStateException::new);
+            Page<StoredTransaction> page = new HistoryRead(account, paging).published(chain);
             return new Page<>(
                     page.items().stream()
                             .map(each -> new Placed<>(each, 0, each.transaction()))

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -47,17 +48,24 @@ public final class EventSearch {
     private final ChainView chain;
     private final Set<Bytes> keys;
     private final ScanRange range;
+    private final BiFunction<Bytes, ScanRange, List<RunEntry>> postings;
     private final ObjLongConsumer<BitSet> narrowing;
     private final List<KeyScan> scans;
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** The range's limit says about how many transactions will be wanted. */
     public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) {
-        this(chain, keys, range, (_, _) -> {});
+        this(chain, keys, range, (key, rest) -> chain.snapshot().scan(Indexes.EVENTS, key, rest), (_, _) -> {});
     }
 
     /** @param narrowing clears, among the indexes of the transactions at a height, those that need not be read */
-    EventSearch(ChainView chain, List<Bytes> keys, ScanRange range, ObjLongConsumer<BitSet> narrowing) {
+    EventSearch(
+            ChainView chain,
+            List<Bytes> keys,
+            ScanRange range,
+            BiFunction<Bytes, ScanRange, List<RunEntry>> postings,
+            ObjLongConsumer<BitSet> narrowing) {
+        this.postings = postings;
         this.narrowing = narrowing;
         this.chain = chain;
         this.keys = Set.copyOf(keys);
@@ -121,8 +129,7 @@ public final class EventSearch {
         List<KeyScan> empty = scans.stream()
                 .filter(scan -> scan.queued.isEmpty() && scan.hasMore)
                 .toList();
-        Iterator<List<RunEntry>> found = ChainView.overlapped(
-                        empty, scan -> chain.snapshot().scan(Indexes.EVENTS, scan.key, scan.rest))
+        Iterator<List<RunEntry>> found = ChainView.overlapped(empty, scan -> postings.apply(scan.key, scan.rest))
                 .iterator();
         empty.forEach(scan -> scan.add(found.next()));
         scans.removeIf(scan -> scan.queued.isEmpty());

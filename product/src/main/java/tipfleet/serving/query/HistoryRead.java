@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.ethereum.TransferRules;
 import tipfleet.storage.index.EventKeys;
@@ -26,17 +25,26 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
 
     @Override
     public Lookup<Page<StoredTransaction>> page(ChainView chain) {
+        return Lookup.of(read(chain, chain.hasLevel(FeatureLevel.TWO)));
+    }
+
+    /** The page that the list would have if only published fields named accounts. */
+    public Page<StoredTransaction> published(ChainView chain) {
+        return read(chain, false);
+    }
+
+    private Page<StoredTransaction> read(ChainView chain, boolean withDerived) {
         ScanRange range = paging.range(chain);
         PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
         if (!range.isEmpty()) {
             List<StoredTransaction> found =
                     onePage(wantsMore -> chain.snapshot().history(address, range, wantsMore));
-            if (chain.hasLevel(FeatureLevel.TWO) && found.addAll(derived(chain, range, found))) {
+            if (withDerived && found.addAll(derived(chain, range, found))) {
                 found.sort(range.ascending() ? OLDEST_FIRST : OLDEST_FIRST.reversed());
             }
             boolean _ = found.stream().allMatch(page::offer);
         }
-        return Lookup.of(page.build(paging::at, chain.historyFrom(paging.heights())));
+        return page.build(paging::at, chain.historyFrom(paging.heights()));
     }
 
     /** What a page would take from that source, with the item that it would turn away. */
@@ -56,12 +64,13 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
         ScanRange reached = end == null
                 ? range
                 : range.ascending() ? range.within(0, endHeight) : range.within(endHeight, range.top());
-        ScanRange searched = reached.within(0, chain.snapshot().highestWithMember());
-        if (searched.isEmpty()) {
-            return List.of();
-        }
-        EventSearch search =
-                new EventSearch(chain, List.of(EventKeys.transfers(address)), searched, (indexes, height) -> {
+
+        EventSearch search = new EventSearch(
+                chain,
+                List.of(EventKeys.transfers(address)),
+                reached,
+                (_, rest) -> chain.snapshot().derivedMentions(address, rest),
+                (indexes, height) -> {
                     for (StoredTransaction known : published) {
                         if (known.block().height() == height) {
                             indexes.clear(known.index());
@@ -73,13 +82,8 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
                                 range.ascending() ? Integer.MAX_VALUE : end.index());
                     }
                 });
-        return onePage(
-                wantsMore -> search.run(stored -> !isDerivedParty(stored.transaction()) || wantsMore.test(stored)));
-    }
-
-    private boolean isDerivedParty(Transaction transaction) {
-        return TransferRules.derivedParties(transaction, TransferRules.of(transaction))
-                .contains(address);
+        return onePage(wantsMore -> search.run(
+                stored -> !TransferRules.isDerivedParty(address, stored.transaction()) || wantsMore.test(stored)));
     }
 
     @Override

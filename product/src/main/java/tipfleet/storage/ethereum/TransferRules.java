@@ -72,6 +72,10 @@ public final class TransferRules {
         return parties;
     }
 
+    public static boolean isDerivedParty(Address account, Transaction transaction) {
+        return derivedParties(transaction, of(transaction)).contains(account);
+    }
+
     /** The contract that a transaction created, if its receipt names one. */
     public static @Nullable Address created(Transaction transaction) {
         return transaction.to() != null || !transaction.succeeded()

@@ -136,11 +136,6 @@ final class ArchivedBlockBytes implements ByteSource {
         this.reads = reads;
     }
 
-    /** Starts to fetch the bytes at that position, and does not wait. */
-    void prefetch(long position) {
-        last = fetch(position, LEAST_READ_BYTES);
-    }
-
     @Override
     public void read(long position, byte[] into) throws IOException {
         Span span = last;

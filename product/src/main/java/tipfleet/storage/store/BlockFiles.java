@@ -106,15 +106,12 @@ final class BlockFiles implements AutoCloseable {
         });
     }
 
-    /** A reader for which the transaction at that position is already on its way. */
+    /** A reader for which the transaction at that position is already on its way, if this disk has it. */
     BlockFile readerAhead(BlockInfo block, int position) {
         if (isLocal(block)) {
             readAhead(block, position, USUAL_TRANSACTION_BYTES);
-            return reader(block);
         }
-        ArchivedBlockBytes bytes = archived.of(block);
-        bytes.prefetch(position);
-        return new BlockFile(block, bytes);
+        return reader(block);
     }
 
     /** The bytes of a file on this disk, unchecked. */

@@ -2,6 +2,7 @@ package tipfleet.storage.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -15,6 +16,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.ChainFilters;
@@ -22,6 +24,8 @@ import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.index.CountIndex;
+import tipfleet.storage.index.DerivedParties;
+import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ReferenceCount;
@@ -258,7 +262,14 @@ final class ChainSnapshot implements Snapshot {
 
     @Override
     public void scan(Index index, Bytes key, ScanRange range, Predicate<RunEntry> wantsMore) {
-        sealed.scans().scan(index, key, range.within(bottom(), header.height()), sealedTop(), this::onChain, wantsMore);
+        IndexScans scans = sealed.scans();
+        scans.scan(
+                index,
+                key,
+                range.within(bottom(), header.height()),
+                sealedTop(),
+                scans.inFiles(index, key, this::onChain),
+                wantsMore);
     }
 
     @Override
@@ -267,14 +278,21 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
-    public long highestWithMember() {
+    public List<RunEntry> derivedMentions(Address address, ScanRange range) {
         long sealedTop = sealedTop();
-        for (int place = 0, depth = depth(sealedTop); place < depth; place++) {
-            if (newestFirst[place].hasMember()) {
-                return newestFirst[place].info().height();
-            }
-        }
-        return sealedTop;
+        List<RunEntry> found = new ArrayList<>();
+        Bytes key = EventKeys.transfers(address);
+        IndexScans.Blocks recent = (height, rest) -> {
+            IndexedBlock block = newestFirst[firstAtOrBelow(height)];
+            Bytes postings = block.hasMember() && rest.contains(height, 0)
+                    ? derivedParties(block).find(key)
+                    : null;
+            ReadMeter.charge(postings == null ? 0 : postings.length());
+            return postings == null ? List.of() : List.of(new RunEntry(height, 0, postings));
+        };
+        sealed.scans()
+                .scan(Indexes.EVENTS, key, range.within(bottom(), header.height()), sealedTop, recent, found::add);
+        return found;
     }
 
     @Override
@@ -285,12 +303,7 @@ final class ChainSnapshot implements Snapshot {
         if (!isFinal(old.highest())) {
             throw new HistoryUnavailableException("an owner has counted blocks that are not final here", null);
         }
-        long count = old.count();
-        for (int place = 0; counts.equals(Indexes.TOTALS) && place < depth(old.highest()); place++) {
-            IndexedBlock block = newestFirst[place];
-            count +=
-                    block.hasMember() ? sealed.scans().events().of(block.info()).derivedMentions(address) : 0;
-        }
+        long count = old.count() + (counts.equals(Indexes.TOTALS) ? derivedCount(address, depth(old.highest())) : 0);
         Key key = Key.of(address);
         for (var places = historyFilters.candidates(key, 0, depth(old.highest())); places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
@@ -301,6 +314,23 @@ final class ChainSnapshot implements Snapshot {
             }
         }
         return count;
+    }
+
+    private long derivedCount(Address address, int depth) {
+        Bytes key = EventKeys.transfers(address);
+        long count = 0;
+        for (IndexedBlock block : Arrays.copyOf(newestFirst, depth)) {
+            try {
+                count += block.hasMember() ? derivedParties(block).count(address, key, block.file()) : 0;
+            } catch (IOException e) {
+                throw files.failed(block.info(), e);
+            }
+        }
+        return count;
+    }
+
+    private DerivedParties derivedParties(IndexedBlock block) {
+        return sealed.scans().events().derivedParties(block.info());
     }
 
     @Override

@@ -2,8 +2,10 @@ package tipfleet.storage.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.os.PageCache;
@@ -16,11 +18,14 @@ import tipfleet.storage.search.OverlappedReads;
 
 /**
  * Where the transactions of one page of a history are. They lie far apart, and in the archive or on a cold disk each would
- * be a wait of its own. So all are found first, and if any may be slow to read, the next few are always asked for ahead.
+ * be a wait of its own. So all are found first, and if any may be slow to read, they are asked for a few at a time.
  */
 final class HistoryPage {
     /** What a row in the archive is charged before any is read, so that a long page turns costly before it has asked for one. */
     private static final int ARCHIVED_ROW_BYTES = 1024;
+
+    /** A larger row is not read beside others. */
+    private static final int USUAL_ROW_BYTES = 1 << 20;
 
     final Address address;
     final Key key;
@@ -77,13 +82,19 @@ final class HistoryPage {
             archived += place.isInArchive(files) ? 1 : 0;
         }
         ReadMeter.charge(archived * ARCHIVED_ROW_BYTES);
-        int window = archived > 0 || !PageCache.isOnlySource() ? OverlappedReads.AT_ONCE : 0;
-        for (int next = 0, asked = 0; next < places.size(); next++) {
-            for (asked = Math.max(asked, next); asked < Math.min(places.size(), next + window); asked++) {
-                places.set(asked, places.get(asked).ahead(files));
+        for (int from = 0; from < places.size(); from += OverlappedReads.AT_ONCE) {
+            List<TransactionPlace> some = places.subList(from, Math.min(places.size(), from + OverlappedReads.AT_ONCE));
+            if (!PageCache.isOnlySource()) {
+                some.replaceAll(place -> place.ahead(files));
             }
-            if (!wantsMore.test(places.get(next).read(files))) {
-                return;
+            List<@Nullable StoredTransaction> small = archived > 0
+                    ? OverlappedReads.each(some, USUAL_ROW_BYTES, place -> place.read(files))
+                    : Collections.nCopies(some.size(), null);
+            for (int i = 0; i < some.size(); i++) {
+                StoredTransaction row = small.get(i);
+                if (!wantsMore.test(row != null ? row : some.get(i).read(files))) {
+                    return;
+                }
             }
         }
     }

@@ -31,6 +31,12 @@ import tipfleet.storage.search.HistoryUnavailableException;
  * Any thread may use it.
  */
 final class IndexScans {
+    /** Gives a scan the entries at a height that the runs lack, as far as the rest of its range has them. */
+    @FunctionalInterface
+    interface Blocks {
+        List<RunEntry> find(long height, ScanRange rest);
+    }
+
     private final SealedHistory sealed;
     private final BlockSearches blocks;
     private final WindowEvents events;
@@ -43,6 +49,10 @@ final class IndexScans {
         this.sealed = sealed;
         events = new WindowEvents(files);
         blocks = new BlockSearches(files, events);
+    }
+
+    Blocks inFiles(Index kind, Bytes key, LongFunction<BlockInfo> blockAt) {
+        return (height, rest) -> blocks.find(kind, blockAt.apply(height), key, rest);
     }
 
     WindowEvents events() {
@@ -65,7 +75,8 @@ final class IndexScans {
     CountIndex.Subtotal count(Index counts, Address account, ScanRange down) {
         Deque<CountIndex.Subtotal> apart = new ArrayDeque<>();
         List<RunEntry> entries = new ArrayList<>();
-        scan(counts, Bytes.wrap(account.toBytes()), down, down.top(), sealed::block, entries::add);
+        Bytes key = Bytes.wrap(account.toBytes());
+        scan(counts, key, down, down.top(), inFiles(counts, key, sealed::block), entries::add);
         for (RunEntry entry : entries) {
             var some = CountIndex.Subtotal.read(
                     entry.height(), ByteBuffer.wrap(entry.value().array()));
@@ -81,14 +92,8 @@ final class IndexScans {
                 apart.stream().mapToLong(CountIndex.Subtotal::count).sum());
     }
 
-    /** Every height of the range must be on the chain, whose blocks {@code blockAt} gives. */
-    void scan(
-            Index kind,
-            Bytes key,
-            ScanRange range,
-            long sealedTop,
-            LongFunction<BlockInfo> blockAt,
-            Predicate<RunEntry> wantsMore) {
+    /** Every height of the range must be on the chain. */
+    void scan(Index kind, Bytes key, ScanRange range, long sealedTop, Blocks inBlocks, Predicate<RunEntry> wantsMore) {
         if (kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.NEWEST || key.length() != kind.keyBytes()) {
             throw new IllegalArgumentException(kind + " has no list under the key " + key);
         }
@@ -96,19 +101,14 @@ final class IndexScans {
         ScanRange covered = gap == null
                 ? range
                 : range.ascending() ? range.within(0, gap.first() - 1) : range.within(gap.last() + 1, range.top());
-        if (scanCovered(kind, key, covered, sealedTop, blockAt, wantsMore) && gap != null) {
+        if (scanCovered(kind, key, covered, sealedTop, inBlocks, wantsMore) && gap != null) {
             throw new NotIndexedException(kind, gap);
         }
     }
 
     /** Returns whether more entries are wanted than the range has. */
     private boolean scanCovered(
-            Index kind,
-            Bytes key,
-            ScanRange range,
-            long sealedTop,
-            LongFunction<BlockInfo> blockAt,
-            Predicate<RunEntry> wantsMore) {
+            Index kind, Bytes key, ScanRange range, long sealedTop, Blocks inBlocks, Predicate<RunEntry> wantsMore) {
         Queue<RunEntry> fromRuns = new ArrayDeque<>();
         boolean runsHaveMore = true;
         ScanRange rest = range;
@@ -124,7 +124,7 @@ final class IndexScans {
                 rest = rest.after(entry.height(), entry.index());
             } else if (entry != null || rest.start() > sealedTop) {
                 long height = entry == null ? rest.start() : entry.height();
-                found = blocks.find(kind, blockAt.apply(height), key, rest);
+                found = inBlocks.find(height, rest);
                 rest = rest.from(rest.beyond(height, height));
             } else if (runsHaveMore) {
                 int asked = Math.min(rest.limit(), ScanRange.MOST_ENTRIES);

@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.Prefetcher;
+import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.RunEntry;
@@ -117,9 +118,9 @@ public interface Snapshot extends AutoCloseable {
         return true;
     }
 
-    /** No block of this chain above that height has an {@code ethereum} member. It reads nothing. */
-    default long highestWithMember() {
-        return header().height();
+    /** A {@link #scan} of the account's transfers, which may leave out the transactions whose published fields name it. */
+    default List<RunEntry> derivedMentions(Address address, ScanRange range) {
+        return scan(Indexes.EVENTS, EventKeys.transfers(address), range);
     }
 
     /** How many transactions the account's history has at that {@link FeatureLevel}. It throws as {@link #scan} does. */

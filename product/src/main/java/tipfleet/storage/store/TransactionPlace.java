@@ -22,7 +22,7 @@ record TransactionPlace(
                 block, TransactionValue.position(entry), TransactionValue.isWhole(entry) ? entry : null, null);
     }
 
-    /** The same place, with its bytes asked for. */
+    /** The same place, with a reader of its own, and with its bytes asked for if they are on this disk. */
     TransactionPlace ahead(BlockFiles files) {
         return whole == null ? new TransactionPlace(block, position, null, files.readerAhead(block, position)) : this;
     }

@@ -1,10 +1,12 @@
 package tipfleet.storage.store;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +18,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.index.BlockEvents;
+import tipfleet.storage.index.DerivedParties;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.SlowReads;
 
@@ -34,6 +37,13 @@ final class WindowEvents {
             .maximumWeight(CACHE_BYTES)
             .weigher((BlockInfo _, BlockEvents events) -> events.sizeBytes())
             .buildAsync();
+
+    /** Every history needs these, and they are a small part of the events. So they stay when a busy window's events do not all fit. */
+    private final Cache<BlockInfo, DerivedParties> derivedParties = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHE_BYTES / 2)
+            .weigher((BlockInfo _, DerivedParties parties) -> parties.sizeBytes())
+            .build();
 
     WindowEvents(BlockFiles files) {
         this.files = files;
@@ -55,11 +65,17 @@ final class WindowEvents {
         }
     }
 
+    /** It waits as {@link #of} does. */
+    DerivedParties derivedParties(BlockInfo block) {
+        return Objects.requireNonNullElseGet(
+                derivedParties.getIfPresent(block), () -> of(block).derivedParties());
+    }
+
     @SuppressWarnings("ThreadPriorityCheck") // Virtual threads have no time slices.
     private BlockEvents read(BlockInfo block) throws IOException {
         AtomicInteger steps = new AtomicInteger();
         try {
-            return files.read(
+            BlockEvents events = files.read(
                     block,
                     file -> new BlockEvents(file, () -> {
                         // On one core, a virtual thread would otherwise keep all others waiting.
@@ -68,6 +84,8 @@ final class WindowEvents {
                             Thread.yield();
                         }
                     }));
+            derivedParties.put(block, events.derivedParties());
+            return events;
         } catch (IOException e) {
             files.noteFailure(block, e);
             throw e;
@@ -79,6 +97,7 @@ final class WindowEvents {
         Set<BlockInfo> blocks = window.stream().map(IndexedBlock::info).collect(Collectors.toSet());
         tried.retainAll(blocks);
         read.asMap().keySet().retainAll(blocks);
+        derivedParties.asMap().keySet().retainAll(blocks);
         BlockInfo next = blocks.stream()
                 .filter(block -> !tried.contains(block) && files.isLocal(block))
                 .max(Comparator.comparingLong(BlockInfo::height))

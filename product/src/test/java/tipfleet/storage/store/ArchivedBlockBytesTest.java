@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
@@ -21,25 +22,31 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.PeerSearch;
-import tipfleet.storage.search.SlowReads;
 
 class ArchivedBlockBytesTest {
     @Test
     void aThreadThatMayNotWaitDoesNotWaitForAnothersRead() {
         CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<Optional<byte[]>>()
                 .completeOnTimeout(Optional.of(new byte[100]), 20, TimeUnit.SECONDS);
-        ObjectStore hung = (ObjectStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> reply.get());
+        CompletableFuture<Boolean> asked = new CompletableFuture<>();
+        ObjectStore hung = (ObjectStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> {
+                    asked.complete(true);
+                    return reply.get();
+                });
         ArchivedBlockBytes shared = new ArchivedBlockBytes.Reads(
                         new ArchivedBlocks(hung),
                         new HostedBlocks(PeerSearch.NONE),
                         new LongAdder(),
                         new ArchiveTurns(() -> false))
                 .of(new BlockInfo(A9.header(), 100, A9.hash()));
-        SlowReads.allow(System.nanoTime() + TimeUnit.MINUTES.toNanos(1), () -> {
-            shared.prefetch(0);
-            return null;
-        });
+        var _ = Parallel.start(
+                new byte[8],
+                into -> BlockFiles.waiting(Duration.ofMinutes(1), () -> {
+                    shared.read(0, into);
+                    return into;
+                }));
+        asked.join();
 
         assertThatThrownBy(() -> shared.read(0, new byte[8])).isInstanceOf(NotCoveredException.class);
         reply.complete(Optional.of(new byte[100]));

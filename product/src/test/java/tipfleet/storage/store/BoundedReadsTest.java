@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -69,26 +69,32 @@ class BoundedReadsTest {
     @ValueSource(strings = {"asc", "desc"})
     void theIndexesOfABusyAccountsBlocksAreReadSideBySide(String order) throws IOException {
         grow(50, 20, 0);
-        assertRoundTrips(HISTORY + order, 1_000);
+        assertRoundTrips(HISTORY + order, 1_000, 1);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"asc", "desc"})
     void thinBlocksAreReadSideBySide(String order) throws IOException {
         grow(50, 1, 0);
-        assertRoundTrips("/v1/transactions?limit=1000&order=" + order, 50);
+        assertRoundTrips("/v1/transactions?limit=1000&order=" + order, 50, 1);
     }
 
-    /** A read that has no other beside it is a round trip of its own. */
-    private void assertRoundTrips(String target, int rows) {
+    @Test
+    void rowsThatTakeTwoReadsEachAreReadSideBySide() throws IOException {
+        grow(50, 1, 200);
+        assertRoundTrips(HISTORY + "desc", 50, 2);
+    }
+
+    /** Looks at each block's nth read. A read that has no other beside it is a round trip of its own. */
+    private void assertRoundTrips(String target, int rows, int nth) {
         JsonNode fromDisk = get(target);
         assertThat(fromDisk.at("/data/items")).hasSize(rows);
         evict();
-        Set<String> begun = ConcurrentHashMap.newKeySet();
+        Map<String, Integer> begun = new ConcurrentHashMap<>();
         AtomicInteger running = new AtomicInteger();
         AtomicInteger alone = new AtomicInteger();
         fleet.bucket.refuse(key -> {
-            if (key.startsWith("blocks/") && begun.add(key)) {
+            if (key.startsWith("blocks/") && begun.merge(key, 1, Integer::sum) == nth) {
                 alone.addAndGet(running.incrementAndGet() == 1 ? 1 : 0);
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
                 running.decrementAndGet();
