@@ -13,7 +13,10 @@ final class LinkTimes {
     /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
     private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
-    private static final long NOT_WAITING = Long.MAX_VALUE;
+    /** Two long stalls in a row must not hide a third for long. */
+private static final long LONGEST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private record Packet(int firstId, long sentNanos) {}
 
@@ -41,7 +44,13 @@ final class LinkTimes {
     /** How long the replica may keep a reply, to share a packet. A ping within that time would only undo the saving. */
     private long gatheringNanos;
 
-    void setGathering(long nanos) {
+    /** What the last two round trips took beyond the shortest, and when the second ended. */
+private long earlierLagNanos;
+
+private long lastLagNanos;
+private long lagTimedNanos = Long.MIN_VALUE;
+
+void setGathering(long nanos) {
         gatheringNanos = nanos;
     }
 
@@ -50,14 +59,20 @@ final class LinkTimes {
         return roundTripNanos;
     }
 
-    /** What the last ping took if it was slow, and otherwise 0. */
+    /**
+ * How long packets have lately been queueing, on their way or at the replica. It takes two round trips in a row, so one stall is no lag.
+ * On a full machine most of that queue is in the kernel, where the replica cannot see it.
+ */
+long lagNanos() { return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, LONGEST_LAG_NANOS); }
+
+/** What the last ping took if it was slow, and otherwise 0. */
     long slowPingNanos() {
         return slowPingNanos;
     }
 
-    /** Beyond the round trip. */
+    /** Beyond the round trip and the lag. */
     long silenceNanos(long nowNanos) {
-        return waitingNanos == NOT_WAITING ? 0 : Math.max(0, nowNanos - waitingNanos - roundTripNanos);
+        return waitingNanos == NOT_WAITING ? 0 : Math.max(0, nowNanos - waitingNanos - roundTripNanos - lagNanos());
     }
 
     /** The least that a new call would wait to be read, as far as is known. */
@@ -71,11 +86,14 @@ final class LinkTimes {
     }
 
     boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
-        return nowNanos - heardNanos > (waitsElsewhere ? ELSEWHERE_NANOS : PROBE_NANOS + gatheringNanos);
-    }
+        long sinceNanos = waitingNanos == NOT_WAITING ? heardNanos : waitingNanos;
+return nowNanos - sinceNanos > Math.max(waitsElsewhere ? ELSEWHERE_NANOS + 2 * lagNanos() : 0, patienceNanos()); }
+
+/** A ping behind a call that is only as late as the last ones would say nothing, and double the packets that make them late. */
+private long patienceNanos() { return PROBE_NANOS + gatheringNanos + 2 * lagNanos(); }
 
     boolean needsPing(long nowNanos, long everyNanos) {
-        return owedNanos(nowNanos) > PROBE_NANOS + gatheringNanos
+        return owedNanos(nowNanos) > patienceNanos()
                 || mayHaveRecovered(nowNanos)
                 || nowNanos - pingedNanos > everyNanos;
     }
@@ -113,21 +131,29 @@ final class LinkTimes {
     }
 
     void reached(int id) {
-        while (!unread.isEmpty() && id - unread.element().firstId() >= 0) {
-            unread.remove();
-        }
-    }
+Packet newest = null;
+while (!unread.isEmpty() && id - unread.element().firstId() >= 0) { newest = unread.remove(); }
+if (newest != null) { timeLag(newest.sentNanos()); }
+}
+
+/** Packets that were out together have met the same stall, so only the first counts. */
+private void timeLag(long sentNanos) {
+if (sentNanos >= lagTimedNanos) {
+earlierLagNanos = lastLagNanos;
+lastLagNanos = heardNanos - sentNanos - roundTripNanos;
+lagTimedNanos = heardNanos;
+}
+}
 
     /** What was last heard is the reply. */
     void endPing() {
         if (pinging) {
             pinging = false;
-            reached(pingedId);
             long tookNanos = heardNanos - pingedNanos;
             firstSlowNanos = slowPingNanos == 0 ? heardNanos : firstSlowNanos;
             lastSlowNanos = heardNanos;
             slowPingNanos = tookNanos > SLOW_PING_NANOS ? tookNanos : 0;
-            roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos);
+            roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos); timeLag(pingedNanos); reached(pingedId);
         }
     }
 }

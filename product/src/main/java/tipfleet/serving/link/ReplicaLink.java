@@ -423,7 +423,7 @@ public final class ReplicaLink implements AutoCloseable {
             switch (type) {
                 case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields), !setsWindows || fields.readBoolean());
-                case LinkFrames.WINDOW -> queue.set(LinkWindow.read(fields), times.roundTripNanos());
+                case LinkFrames.WINDOW -> queue.set(LinkWindow.read(fields), times.roundTripNanos(), times.lagNanos());
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.WAITING -> tell(fields.readInt(), Caller::waitsElsewhere);
                 case LinkFrames.COSTLY -> tell(fields.readInt(), Caller::turnedCostly);

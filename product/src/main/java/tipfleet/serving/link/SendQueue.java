@@ -16,18 +16,23 @@ final class SendQueue<T extends CallQueue.Entry> {
     /** Up to four times the capacity, no client then holds its connection for a second only to be refused. */
     private static final int EARLY_REFUSALS = 3;
 
-    final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
+    /** Full windows make a lag of half this. With more, they hold more work than their replica has measured. */
+private static final double USUAL_LAG_NANOS = 2.0 * WindowSizer.WORK_NANOS;
+
+final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
 
     private LinkWindow window = LinkWindow.UNSET;
     private long size = window.size();
     private int sent;
     private int bestCallsPerSecond;
 
-    /** Calls that are on their way make no queue at the replica, so they come on top of its window. */
-    void set(LinkWindow given, long roundTripNanos) {
+    /** Calls that are on their way make no queue at the replica, so they come on top of its window. A long lag shrinks it. */
+void set(LinkWindow given, long roundTripNanos, long lagNanos) {
         window = given;
         bestCallsPerSecond = Math.max(bestCallsPerSecond, given.callsPerSecond());
-        size = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
+        long offered = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
+double excess = Math.max(1, lagNanos / USUAL_LAG_NANOS);
+size = Math.max(1, (long) (offered / (excess * excess)));
     }
 
     /** For a replica that sets no window. */
@@ -37,7 +42,7 @@ final class SendQueue<T extends CallQueue.Entry> {
 
     /** The connection has ended. */
     void reset() {
-        set(LinkWindow.UNSET, 0);
+        set(LinkWindow.UNSET, 0, 0);
         sent = 0;
         bestCallsPerSecond = 0;
     }

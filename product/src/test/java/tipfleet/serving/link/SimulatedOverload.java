@@ -126,18 +126,18 @@ final class SimulatedOverload {
     private final class Link {
         final SendQueue<Request> queue = new SendQueue<>();
         final WindowSizer.Account account;
-        private final Replica replica;
+        private final Replica replica; private final LinkTimes times = new LinkTimes(); private int lastId;
         private final int oneWayMillis = random.nextInt(10) == 0 ? 40 : 1;
 
         Link(Replica replica) {
             this.replica = replica;
             account = replica.windows.open();
-            told(account.window());
+            times.beginPing(0, -2L * oneWayMillis * MILLISECOND); times.heard(0); times.endPing(); told(account.window());
         }
 
         void send(Request request) {
             queue.sent();
-            request.link = this;
+            request.link = this; request.id = ++lastId; times.sentCalls(lastId, nowNanos());
             carry(() -> replica.socket.add(request));
         }
 
@@ -146,13 +146,13 @@ final class SimulatedOverload {
             LinkWindow window = account.window();
             carry(() -> {
                 request.waitMillis = nowMillis - request.arrivedMillis;
-                request.answered = true;
+                request.answered = true; times.heard(nowNanos()); times.reached(request.id);
                 told(window);
             });
         }
 
         private void told(LinkWindow window) {
-            queue.set(window, 2L * oneWayMillis * MILLISECOND);
+            queue.set(window, times.roundTripNanos(), times.lagNanos());
             for (Request next = queue.next(); next != null; next = queue.next()) {
                 send(next);
             }
@@ -171,7 +171,7 @@ final class SimulatedOverload {
 
         private final int arrivedMillis = nowMillis;
         private final CostClass cost;
-        private Link link;
+        private Link link; private int id;
 
         Request(CostClass cost) {
             this.cost = cost;
