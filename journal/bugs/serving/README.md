@@ -7,6 +7,7 @@
 - [One client's pages took old history from every other client](archive-turns-ignore-clients.md)
 - [One request for a large account's assets froze each replica that was asked](assets-page-stops-the-loop.md)
 - [The shipped balancer files refused a page that took over 2 s](balancers-cut-slow-pages.md)
+- [The shipped balancer files ended a browser's stream for good, and refused keys in forms](balancers-end-event-source.md)
 - [Behind a buffering filter, `publish -` served a dead branch for 66 s after a fork](buffered-pipe-holds-dead-branch.md)
 - [A WebSocket client that read steadily was dropped as silent](busy-websocket-dropped.md)
 - [The gateway's cache gave a reply that named no block in the tip's name](cache-names-unnamed-reply.md)
@@ -71,11 +72,13 @@
 - [A silent upstream node still stalled a busy WebSocket](silent-node-stalls-socket.md)
 - [A reader well within its time was dropped just before the end of a large answer](slow-reader-cut-at-end.md)
 - [Large mixed batches exhausted a gateway's heap while its upstream node stood still](slow-upstream-exhausts-heap.md)
+- [Without a quorum, a WebSocket's call waited 0.7 s for each subscription](socket-call-waits-for-subscriptions.md)
 - [A WebSocket gave a dead branch's receipt with no warning](socket-hides-lost-ledger.md)
 - [Streams and subscriptions failed at heights with 19 digits](stream-fails-at-19-digit-height.md)
 - [A stream opened after a block that was not served yet called that block abandoned](stream-false-fork.md)
 - [After a partial return, a stream hid that finalized blocks were undone](stream-hides-undone-finality.md)
 - [Streams misnamed two kinds of fork](streams-misname-forks.md)
+- [A logs subscription could not cross a fork that only the archive had](subscription-stalls-on-archived-fork.md)
 - [A logs subscription never recovered from a deep fork of full-size blocks](subscription-stuck-after-deep-fork.md)
 - [Subscriptions within the documented limits exhausted the heap](subscriptions-exhaust-heap.md)
 - [Large answers were cut after status 200 when memory ran short](two-large-results-cut.md)

@@ -87,6 +87,13 @@ class BalancerFilesIT {
                     assertThat(refusal.at("/error/message")).endsWith("retry");
                 }
             }
+            try (Wire browser = new Wire(port)) {
+                Wire.Response stream = browser.get("/v1/stream", "Accept: text/event-stream");
+                assertThat(stream.status()).isEqualTo(200);
+                assertThat(stream.body())
+                        .contains("event: unavailable\n", "data: {")
+                        .endsWith("\n\n");
+            }
         } finally {
             replica.stop(0);
         }

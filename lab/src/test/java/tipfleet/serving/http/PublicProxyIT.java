@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.Installation;
+import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.gateway.TestGateway;
 
@@ -52,6 +53,19 @@ class PublicProxyIT {
                         .contains("\"OK\"");
                 assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=4");
             });
+            assertThat(curl(
+                            "/v2/api",
+                            "-dmodule=proxy&action=eth_blockNumber&data=" + "0".repeat(100_000) + "&apikey=secret-a"))
+                    .contains("\"0x9\"");
+
+            replica.gate.mode = ManualGate.Mode.REFUSE;
+            await().atMost(Child.PATIENCE).until(() -> proxy.output().contains("has no server available"));
+            assertThat(curl("/rpc?apikey=secret-a", "-d{}"))
+                    .startsWith("HTTP/2 429")
+                    .contains("-32005");
+            assertThat(curl("/v1/stream?_apikey=secret-a", "-HAccept: text/event-stream"))
+                    .startsWith("HTTP/2 200")
+                    .contains("content-type: text/event-stream", "event: unavailable");
             assertThat(proxy.output()).doesNotContain("secret");
         }
     }

@@ -130,6 +130,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
         Snapshot snapshot = at.snapshot();
         List<BlockName> abandoned = new ArrayList<>();
         BlockName block = last();
+        TurnTime time = new TurnTime();
         while (block != null && !block.isOnChain(snapshot)) {
             if (isBeforeFirst(block, snapshot) && isParentOfFirst(block, snapshot)) {
                 break;
@@ -137,7 +138,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
             if (isBeforeFirst(block, snapshot) && !abandoned.isEmpty()) {
                 return new Fork(abandoned, null, false);
             }
-            if (abandoned.size() == MOST_STEPS_A_TURN) {
+            if (abandoned.size() == MOST_STEPS_A_TURN || (abandoned.size() > newestFirst.size() && time.isUp())) {
                 return new Fork(abandoned, block, true);
             }
             abandoned.add(block);

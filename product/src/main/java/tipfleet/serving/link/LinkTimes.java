@@ -14,9 +14,9 @@ final class LinkTimes {
     private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     /** Two long stalls in a row must not hide a third for long. */
-private static final long LONGEST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long LONGEST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-private static final long NOT_WAITING = Long.MAX_VALUE;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private record Packet(int firstId, long sentNanos) {}
 
@@ -45,12 +45,12 @@ private static final long NOT_WAITING = Long.MAX_VALUE;
     private long gatheringNanos;
 
     /** What the last two round trips took beyond the shortest, and when the second ended. */
-private long earlierLagNanos;
+    private long earlierLagNanos;
 
-private long lastLagNanos;
-private long lagTimedNanos = Long.MIN_VALUE;
+    private long lastLagNanos;
+    private long lagTimedNanos = Long.MIN_VALUE;
 
-void setGathering(long nanos) {
+    void setGathering(long nanos) {
         gatheringNanos = nanos;
     }
 
@@ -60,12 +60,14 @@ void setGathering(long nanos) {
     }
 
     /**
- * How long packets have lately been queueing, on their way or at the replica. It takes two round trips in a row, so one stall is no lag.
- * On a full machine most of that queue is in the kernel, where the replica cannot see it.
- */
-long lagNanos() { return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, LONGEST_LAG_NANOS); }
+     * How long packets have lately been queueing, on their way or at the replica. It takes two round trips in a row, so one stall is no lag.
+     * On a full machine most of that queue is in the kernel, where the replica cannot see it.
+     */
+    long lagNanos() {
+        return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, LONGEST_LAG_NANOS);
+    }
 
-/** What the last ping took if it was slow, and otherwise 0. */
+    /** What the last ping took if it was slow, and otherwise 0. */
     long slowPingNanos() {
         return slowPingNanos;
     }
@@ -87,10 +89,13 @@ long lagNanos() { return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, 
 
     boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
         long sinceNanos = waitingNanos == NOT_WAITING ? heardNanos : waitingNanos;
-return nowNanos - sinceNanos > Math.max(waitsElsewhere ? ELSEWHERE_NANOS + 2 * lagNanos() : 0, patienceNanos()); }
+        return nowNanos - sinceNanos > Math.max(waitsElsewhere ? ELSEWHERE_NANOS + 2 * lagNanos() : 0, patienceNanos());
+    }
 
-/** A ping behind a call that is only as late as the last ones would say nothing, and double the packets that make them late. */
-private long patienceNanos() { return PROBE_NANOS + gatheringNanos + 2 * lagNanos(); }
+    /** A ping behind a call that is only as late as the last ones would say nothing, and double the packets that make them late. */
+    private long patienceNanos() {
+        return PROBE_NANOS + gatheringNanos + 2 * lagNanos();
+    }
 
     boolean needsPing(long nowNanos, long everyNanos) {
         return owedNanos(nowNanos) > patienceNanos()
@@ -131,19 +136,23 @@ private long patienceNanos() { return PROBE_NANOS + gatheringNanos + 2 * lagNano
     }
 
     void reached(int id) {
-Packet newest = null;
-while (!unread.isEmpty() && id - unread.element().firstId() >= 0) { newest = unread.remove(); }
-if (newest != null) { timeLag(newest.sentNanos()); }
-}
+        Packet newest = null;
+        while (!unread.isEmpty() && id - unread.element().firstId() >= 0) {
+            newest = unread.remove();
+        }
+        if (newest != null) {
+            timeLag(newest.sentNanos());
+        }
+    }
 
-/** Packets that were out together have met the same stall, so only the first counts. */
-private void timeLag(long sentNanos) {
-if (sentNanos >= lagTimedNanos) {
-earlierLagNanos = lastLagNanos;
-lastLagNanos = heardNanos - sentNanos - roundTripNanos;
-lagTimedNanos = heardNanos;
-}
-}
+    /** Packets that were out together have met the same stall, so only the first counts. */
+    private void timeLag(long sentNanos) {
+        if (sentNanos >= lagTimedNanos) {
+            earlierLagNanos = lastLagNanos;
+            lastLagNanos = heardNanos - sentNanos - roundTripNanos;
+            lagTimedNanos = heardNanos;
+        }
+    }
 
     /** What was last heard is the reply. */
     void endPing() {
@@ -153,7 +162,9 @@ lagTimedNanos = heardNanos;
             firstSlowNanos = slowPingNanos == 0 ? heardNanos : firstSlowNanos;
             lastSlowNanos = heardNanos;
             slowPingNanos = tookNanos > SLOW_PING_NANOS ? tookNanos : 0;
-            roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos); timeLag(pingedNanos); reached(pingedId);
+            roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos);
+            timeLag(pingedNanos);
+            reached(pingedId);
         }
     }
 }

@@ -17,9 +17,9 @@ final class SendQueue<T extends CallQueue.Entry> {
     private static final int EARLY_REFUSALS = 3;
 
     /** Full windows make a lag of half this. With more, they hold more work than their replica has measured. */
-private static final double USUAL_LAG_NANOS = 2.0 * WindowSizer.WORK_NANOS;
+    private static final double USUAL_LAG_NANOS = 2.0 * WindowSizer.WORK_NANOS;
 
-final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
+    final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
 
     private LinkWindow window = LinkWindow.UNSET;
     private long size = window.size();
@@ -27,12 +27,12 @@ final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
     private int bestCallsPerSecond;
 
     /** Calls that are on their way make no queue at the replica, so they come on top of its window. A long lag shrinks it. */
-void set(LinkWindow given, long roundTripNanos, long lagNanos) {
+    void set(LinkWindow given, long roundTripNanos, long lagNanos) {
         window = given;
         bestCallsPerSecond = Math.max(bestCallsPerSecond, given.callsPerSecond());
         long offered = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
-double excess = Math.max(1, lagNanos / USUAL_LAG_NANOS);
-size = Math.max(1, (long) (offered / (excess * excess)));
+        double excess = Math.max(1, lagNanos / USUAL_LAG_NANOS);
+        size = Math.max(1, (long) (offered / (excess * excess)));
     }
 
     /** For a replica that sets no window. */

@@ -11,6 +11,7 @@ import tipfleet.serving.api.JsonOut;
 import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
+import tipfleet.serving.api.TurnTime;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
@@ -47,6 +48,7 @@ final class SubscriptionTurn {
     /** Null for {@code newHeads}. */
     private final @Nullable LogFilter filter;
 
+    private final TurnTime time = new TurnTime();
     private int blocks;
     private long readBytes;
 
@@ -134,7 +136,10 @@ final class SubscriptionTurn {
     }
 
     private boolean isFull() {
-        return blocks >= MOST_BLOCKS || json.length() >= USUAL_BYTES || readBytes >= USUAL_READ_BYTES;
+        return blocks >= MOST_BLOCKS
+                || json.length() >= USUAL_BYTES
+                || readBytes >= USUAL_READ_BYTES
+                || (blocks > 0 && time.isUp());
     }
 
     private Reply end(BlockLocator reached) {

@@ -54,7 +54,7 @@ import tipfleet.serving.websocket.BlockNaming.Source;
  *
  * <p>It does one thing at a time, and starts the next only when the socket has taken all of the last. So a subscription's
  * id comes before its notifications, none follows its end, and a slow client falls behind on the chain and not in memory.
- * Only the calls of its {@link NodeLane}s run beside that.
+ * Only the question for the tip and the calls of its {@link NodeLane}s run beside that.
  */
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
     static final int MAX_SUBSCRIPTIONS = 32;
@@ -88,7 +88,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final RunningTime time;
     private final SocketWriter writer;
     private final Map<String, Subscription> subscriptions = new HashMap<>();
-    private final Queue<Runnable> work = new ArrayDeque<>();
+    /** The two take turns, so a message waits for one subscription at most. */
+    private final Queue<Runnable> messageWork = new ArrayDeque<>();
+
+    private final Queue<Runnable> subscriptionWork = new ArrayDeque<>();
     private final NodeLane nodeLane;
 
     /** For look-ups of transactions, which most often the replicas answer, and which must not wait for sends. */
@@ -100,6 +103,9 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private long messageBytes;
 
     private boolean busy;
+    private boolean tookMessageLast;
+    private boolean askingForTip;
+    private boolean tipIsDue;
     private boolean draining;
     private boolean lost;
     private boolean closing;
@@ -160,7 +166,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             closeIfDrained();
         } else {
             readIfRoom();
-            subscriptions.values().forEach(Subscription::wake);
+            tipIsDue = true;
+            askForTip();
         }
         if (nowNanos - pingedNanos > PING_NANOS && !closing) {
             pingedNanos = nowNanos;
@@ -190,7 +197,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         messageBytes += weight(message);
         queuedMessages++;
         readIfRoom();
-        enqueue(() -> {
+        enqueue(messageWork, () -> {
             queuedMessages--;
             received(message, late);
             readIfRoom();
@@ -323,6 +330,30 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 });
     }
 
+    /** All subscriptions share this question, so while the tip stands, their filters cost the replicas nothing. It holds up no other work. */
+    private void askForTip() {
+        if (askingForTip || !tipIsDue || subscriptions.isEmpty() || draining) {
+            return;
+        }
+        askingForTip = true;
+        tipIsDue = false;
+        askWithOthers(
+                new Call(TIP.route(), TIP.target(), "", TIP.body(), client, CallDeadline.fromNow()),
+                (tip, _) -> tellSubscriptions(each -> each.catchUpTo(tip)),
+                refused -> tellSubscriptions(each -> each.refused(refused)));
+    }
+
+    private void tellSubscriptions(Consumer<Subscription> news) {
+        askingForTip = false;
+        List.copyOf(subscriptions.values()).forEach(news);
+        closeIfDrained();
+        askForTip();
+    }
+
+    private void askWithOthers(Call call, BiConsumer<@Nullable Source, Answer> onAnswer, Consumer<Refused> onRefusal) {
+        ask((same, recipient) -> turns.answer(same.body(), same, recipient), call, onAnswer, onRefusal);
+    }
+
     private boolean unsubscribe(String id) {
         Subscription ended = subscriptions.remove(id);
         if (ended != null) {
@@ -388,7 +419,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     /** The work must end in {@link #done} or {@link #close}. */
-    private void enqueue(Runnable next) {
+    private void enqueue(Queue<Runnable> work, Runnable next) {
         work.add(next);
         if (!busy) {
             done();
@@ -397,7 +428,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     /** Starts the next piece of work, in a task of its own, since answers can come at once and would nest. */
     private void done() {
-        Runnable next = work.poll();
+        tookMessageLast = !messageWork.isEmpty() && (!tookMessageLast || subscriptionWork.isEmpty());
+        Runnable next = (tookMessageLast ? messageWork : subscriptionWork).poll();
         busy = next != null;
         if (next != null) {
             channel.eventLoop().execute(() -> {
@@ -445,7 +477,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     /** Takes no more work, and gives back all room but that of what is being sent. */
     private void forget() {
         closing = true;
-        work.clear();
+        messageWork.clear();
+        subscriptionWork.clear();
         nodeLane.clear();
         poolLane.clear();
         releaseMessages(messageBytes);
@@ -477,36 +510,33 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             return false;
         }
 
-        void wake() {
+        void catchUpTo(@Nullable Source tip) {
+            if (tip != null && tip.equals(reached)) {
+                refusedSinceNanos = Timing.NEVER;
+            } else {
+                wake();
+            }
+        }
+
+        private void wake() {
             if (!queued && !draining && !closing) {
                 queued = true;
-                enqueue(this::takeTurn);
+                enqueue(subscriptionWork, this::takeTurn);
             }
         }
 
         private void takeTurn() {
             queued = false;
             if (subscriptions.containsKey(id)) {
-                askWithOthers(
-                        new Call(TIP.route(), TIP.target(), "", TIP.body(), client, CallDeadline.fromNow()),
-                        (tip, _) -> catchUpTo(tip));
+                askWithOthers(turnOf(request, position), this::took, this::turnRefused);
             } else {
                 done();
             }
         }
 
-        /** All subscriptions share the question for the tip, so while that stands, their filters cost the replicas nothing. */
-        private void catchUpTo(@Nullable Source tip) {
-            if (tip != null && tip.equals(reached)) {
-                refusedSinceNanos = Timing.NEVER;
-                done();
-            } else {
-                askWithOthers(turnOf(request, position), this::took);
-            }
-        }
-
-        private void askWithOthers(Call call, BiConsumer<@Nullable Source, Answer> onAnswer) {
-            ask((same, recipient) -> turns.answer(same.body(), same, recipient), call, onAnswer, this::refused);
+        private void turnRefused(Refused refused) {
+            refused(refused);
+            done();
         }
 
         /** Going on after a turn that failed would leave a gap that the client could not see, so the socket ends. */
@@ -521,7 +551,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             Turn turn = Turn.of(answer.copy());
             if (!writer.trySend(
                     turn.bytes(), line -> SubscriptionCall.addressed(line, id), source, WebSocketSession.this::done)) {
-                refused(Refusals.NO_ROOM);
+                turnRefused(Refusals.NO_ROOM);
                 return;
             }
             position = turn.position();
@@ -533,12 +563,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
 
         /** The position stays, so the next turn misses nothing. */
-        private void refused(Refused refused) {
+        void refused(Refused refused) {
             refusedSinceNanos = Math.min(refusedSinceNanos, time.nowNanos());
             if (time.nowNanos() - refusedSinceNanos > PATIENCE_NANOS) {
                 close(WebSocketCloseStatus.TRY_AGAIN_LATER, refused.code());
-            } else {
-                done();
             }
         }
     }

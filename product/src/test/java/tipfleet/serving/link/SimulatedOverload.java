@@ -126,18 +126,25 @@ final class SimulatedOverload {
     private final class Link {
         final SendQueue<Request> queue = new SendQueue<>();
         final WindowSizer.Account account;
-        private final Replica replica; private final LinkTimes times = new LinkTimes(); private int lastId;
+        private final Replica replica;
+        private final LinkTimes times = new LinkTimes();
+        private int lastId;
         private final int oneWayMillis = random.nextInt(10) == 0 ? 40 : 1;
 
         Link(Replica replica) {
             this.replica = replica;
             account = replica.windows.open();
-            times.beginPing(0, -2L * oneWayMillis * MILLISECOND); times.heard(0); times.endPing(); told(account.window());
+            times.beginPing(0, -2L * oneWayMillis * MILLISECOND);
+            times.heard(0);
+            times.endPing();
+            told(account.window());
         }
 
         void send(Request request) {
             queue.sent();
-            request.link = this; request.id = ++lastId; times.sentCalls(lastId, nowNanos());
+            request.link = this;
+            request.id = ++lastId;
+            times.sentCalls(lastId, nowNanos());
             carry(() -> replica.socket.add(request));
         }
 
@@ -146,7 +153,9 @@ final class SimulatedOverload {
             LinkWindow window = account.window();
             carry(() -> {
                 request.waitMillis = nowMillis - request.arrivedMillis;
-                request.answered = true; times.heard(nowNanos()); times.reached(request.id);
+                request.answered = true;
+                times.heard(nowNanos());
+                times.reached(request.id);
                 told(window);
             });
         }
@@ -171,7 +180,8 @@ final class SimulatedOverload {
 
         private final int arrivedMillis = nowMillis;
         private final CostClass cost;
-        private Link link; private int id;
+        private Link link;
+        private int id;
 
         Request(CostClass cost) {
             this.cost = cost;

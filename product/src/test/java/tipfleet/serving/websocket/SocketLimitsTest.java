@@ -28,17 +28,23 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Sample;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.RpcFixture;
+import tipfleet.serving.rpc.SubscriptionCall;
 
 /** What a WebSocket's client can make the server keep or wait for, with frames that no library would choose. */
 class SocketLimitsTest {
@@ -244,6 +250,37 @@ class SocketLimitsTest {
         assertThat(refusals(socket)).isEqualTo(301);
         socket.writeInbound(buffer(forNode));
         assertThat(asked).as("a later call tries the node again").hasSize(3);
+        socket.finishAndReleaseAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallWaitsForOneSubscriptionsTurnAtMost(boolean tipHasMoved) {
+        EmbeddedChannel socket = embedded();
+        TipName tip = new TipName(1, BlockName.of(Sample.A9.header()));
+        for (int i = 0; i < WebSocketSession.MAX_SUBSCRIPTIONS; i++) {
+            socket.writeInbound(buffer(frame(TEXT, SUBSCRIBE)));
+            asked.removeLast()
+                    .answered(
+                            tip,
+                            new Answer(
+                                    Status.PARTIAL,
+                                    UTF_8.encode("{}\n\n=" + SubscriptionCall.firstPosition("0x" + "0".repeat(32)))));
+        }
+        pass(socket, 1);
+        if (tipHasMoved) {
+            asked.removeLast().answered(tip, new Answer(Status.OK, UTF_8.encode("{}")));
+        }
+
+        socket.writeInbound(buffer(frame(TEXT, CALL)));
+        for (int poll = 0; poll < 2; poll++) {
+            List<Recipient> waiting = List.copyOf(asked);
+            asked.clear();
+            waiting.forEach(each -> each.refused(ManualGate.CUT_OFF));
+            socket.runPendingTasks();
+        }
+
+        assertThat(refusals(socket)).isEqualTo(1);
         socket.finishAndReleaseAll();
     }
 

@@ -14,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.serving.admission.ManualGate;
@@ -41,6 +44,7 @@ import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.serving.rpc.SubscriptionCall;
+import tipfleet.storage.search.SlowReads;
 import tools.jackson.databind.JsonNode;
 
 class WebSocketTest {
@@ -288,22 +292,30 @@ class WebSocketTest {
         assertThat(notifications(2, id, "hash")).containsExactly("" + A9.hash(), "" + A10.hash());
     }
 
-    @Test
-    void aTurnEndsOnceItHasReadMuchThoughNothingMatched() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"9437184,0", "1,310"})
+    void aTurnEndsOnceItHasReadMuchOrWaitedLongThoughNothingMatched(int bytes, int archiveMillis) throws Exception {
         replica.gate.moveTo(A7);
         String request = RpcFixture.request("eth_subscribe", "'logs',{'address':'" + Sample.ALICE + "'}");
-        List<Block> left = branch(0x10, 3, 9 << 20);
+        List<Block> left = branch(0x10, 3, bytes);
         replica.gate.moveTo(left.toArray(Block[]::new));
-        replica.gate.moveTo(branch(0x20, 3, 9 << 20).toArray(Block[]::new));
+        replica.gate.moveTo(branch(0x20, 3, bytes).toArray(Block[]::new)).readTime = Duration.ofMillis(archiveMillis);
         String position = SubscriptionCall.firstPosition("0x1")
                 + BlockName.of(left.getLast().header());
         int turns = 0;
 
         try (TipGate.Admitted at = replica.gate.pin()) {
             for (boolean behind = true; behind; turns++) {
-                byte[] body = new JsonRpc()
-                        .answer(Route.Rpc.UNPARSED, RpcFixture.bytes(request).array(), position, at)
-                        .body();
+                String from = position;
+                byte[] body = SlowReads.allow(
+                        Long.MAX_VALUE,
+                        () -> new JsonRpc()
+                                .answer(
+                                        Route.Rpc.UNPARSED,
+                                        RpcFixture.bytes(request).array(),
+                                        from,
+                                        at)
+                                .body());
                 Turn turn = Turn.of(new Answer(Status.PARTIAL, ByteBuffer.wrap(body)));
                 position = turn.position();
                 behind = turn.behind();
