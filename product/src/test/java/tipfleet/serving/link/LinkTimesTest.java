@@ -57,6 +57,24 @@ class LinkTimesTest {
         assertThat(times.isQuiet(21 * MILLISECOND, false)).isTrue();
     }
 
+    @Test
+    void oneStallIsNoLagAndOneQuickReplyEndsALag() {
+        var times = new LinkTimes();
+        ping(times, 0, MILLISECOND);
+
+        times.sentCalls(0, SECOND);
+        ping(times, SECOND + 10 * MILLISECOND, 201 * MILLISECOND);
+        assertThat(times.lagNanos()).isZero();
+
+        ping(times, 2 * SECOND, 201 * MILLISECOND);
+        times.awaitReply(3 * SECOND);
+        assertThat(times.silenceNanos(3 * SECOND + 200 * MILLISECOND)).isZero();
+        assertThat(times.silenceNanos(3 * SECOND + 400 * MILLISECOND)).isGreaterThan(ReplicaLink.DEAD_SILENCE_NANOS);
+
+        ping(times, 4 * SECOND, MILLISECOND);
+        assertThat(times.lagNanos()).isZero();
+    }
+
     /** Returns when the reply came. */
     private static long ping(LinkTimes times, long sentNanos, long tookNanos) {
         times.beginPing(0, sentNanos);

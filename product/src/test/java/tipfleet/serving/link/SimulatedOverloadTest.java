@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tipfleet.serving.link.SimulatedOverload.Replica;
 import tipfleet.serving.link.SimulatedOverload.Request;
+import tipfleet.testing.KnownIssue;
 
 class SimulatedOverloadTest {
     static LongStream seeds() {
@@ -66,6 +68,43 @@ class SimulatedOverloadTest {
 
         assertCopes(meanwhile, 15 * cold);
         assertNormal(later);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12,0,330", "90,0,260", "90,0.33,135", "200,0,185"})
+    void aSmallHostLeavesItsOverloadThoughClientsAskAgain(int links, double importShare, int usual) {
+        for (long seed = 0; seed < 3; seed++) {
+            assertThat(medianWaitAfterASurge(new SimulatedSmallHost(seed, links, importShare), usual))
+                    .isLessThan(100);
+        }
+    }
+
+    /** One call on each link is already more than 250 ms of work. */
+    @ParameterizedTest
+    @CsvSource({"90,310", "200,230"})
+    void aBusierOneLeavesItToo(int links, int usual) {
+        long waitMillis = medianWaitAfterASurge(new SimulatedSmallHost(0, links, 0), usual);
+
+        KnownIssue.shows(() -> assertThat(waitMillis).isLessThan(100));
+    }
+
+    /** From 30 s after it, at a load that was carried calmly before. */
+    private static long medianWaitAfterASurge(SimulatedSmallHost host, int usual) {
+        host.run(1, 0);
+        var calm = host.run(10, usual);
+        host.run(5, 3 * usual);
+        host.run(30, usual);
+        var later = host.run(10, usual);
+        host.run(5, 0);
+        assertThat(medianWait(calm)).as("before the surge").isLessThan(150);
+        return medianWait(later);
+    }
+
+    private static long medianWait(List<SimulatedSmallHost.Request> requests) {
+        return requests.stream()
+                .mapToLong(request -> request.waitMillis)
+                .sorted()
+                .toArray()[requests.size() / 2];
     }
 
     private static void assertCopes(List<Request> requests, double capacitySeconds) {
