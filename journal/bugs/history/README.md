@@ -37,6 +37,10 @@
 - [A repeated import kept the blocks that it had read with other settings](import-repeat-ignores-settings.md)
 - [A corrected import below a fleet said "Imported", and changed nothing](corrected-import-is-ignored.md)
 - [`export` printed the blocks of an import that was refused](refused-import-spoils-export.md)
+- [After an older import, balances above it were wrong](older-import-shows-through.md)
+- [After `export --chain` and `import`, no balance of an imported past could be read](export-hides-imported-balances.md)
+- [A tip got a past that its replicas could not answer from](past-marked-too-early.md)
+- [After an import, a cursor of an account's assets skipped tokens](assets-cursor-skips-after-import.md)
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
 - [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)
 - [Merging one account's tokens exhausted the heap, at every start](assets-merge-exhausts-the-heap.md)

@@ -6,7 +6,7 @@ Found by a model that tested imports in release 0.7.0.
 
 **Cause.** The next range had no parts of the state, but the mark still said that it was whole from block 19.
 
-**Fix.** `JoinedInputs` refuses a block up to that mark from any other source. One file that was split into several is still taken; nothing tells it from files of two origins.
+**Fix.** `JoinedInputs` refuses a block up to that mark from any other source, and inputs that end below it. One file that was split into several is still taken; nothing tells it from files of two origins.
 
 **Cost.** None.
 

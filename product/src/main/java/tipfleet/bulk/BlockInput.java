@@ -15,12 +15,13 @@ public interface BlockInput extends AutoCloseable {
      * One block, not yet checked.
      *
      * @param number its line, or its place among binary blocks, from 1
-     * @param stateFrom that mark for a binary block, which cannot carry it
+     * @param stateFrom that mark for a binary block, which cannot carry it; likewise {@code stateBegins}
      */
-    record Raw(long number, Bytes bytes, boolean binary, long stateFrom) {
+    record Raw(long number, Bytes bytes, boolean binary, long stateFrom, boolean stateBegins) {
         BlockJson.Exported parse() throws IOException {
             return binary
-                    ? new BlockJson.Exported(CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), stateFrom, null)
+                    ? new BlockJson.Exported(
+                            CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), stateFrom, null, stateBegins)
                     : BlockJson.readExported(new ByteArrayInputStream(bytes.array()));
         }
     }

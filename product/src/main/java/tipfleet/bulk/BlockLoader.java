@@ -42,7 +42,7 @@ final class BlockLoader {
 
     private static final int MOST_STARTED = 1_024;
 
-    private record Encoded(EncodedBlock block, long stateFrom) {}
+    private record Encoded(EncodedBlock block, long stateFrom, boolean stateBegins) {}
 
     private final ObjectStore archive;
     private final ImportNotes<Note> notes;
@@ -141,12 +141,13 @@ final class BlockLoader {
         private Entry upload(Raw raw, @Nullable Entry noted) throws IOException {
             Hash rawDigest = Hash.sha256(List.of(raw.bytes().array()));
             if (noted != null && noted.raw().equals(rawDigest)) {
-                return new Entry(noted.block(), raw.number(), rawDigest, noted.stateFrom());
+                return new Entry(noted.block(), raw.number(), rawDigest, noted.stateFrom(), noted.stateBegins());
             }
             Encoded encoded = jobs.compute(() -> encode(raw));
             ImportJobs.retrying(
                     () -> new ArchivedBlocks(archive).stage(encoded.block(), StagedMark.PLAIN, ImportNotes.TIMEOUT));
-            return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.stateFrom());
+            return new Entry(
+                    encoded.block().info(), raw.number(), rawDigest, encoded.stateFrom(), encoded.stateBegins());
         }
 
         private Encoded encode(Raw raw) throws IOException {
@@ -156,7 +157,8 @@ final class BlockLoader {
                 long binaryBytes = raw.binary() ? raw.bytes().length() : BinaryBlock.size(block);
                 return new Encoded(
                         new BlockEncoder(block.header(), binaryBytes, BlockEncoder.Listener.NONE).finish(block),
-                        parsed.stateFrom());
+                        parsed.stateFrom(),
+                        parsed.stateBegins());
             } catch (MalformedBlockException | InvalidBlockException e) {
                 throw new SetupException(label + " " + raw.number() + ": " + e.getMessage(), e);
             }

@@ -36,7 +36,7 @@ public final class BulkImport implements AutoCloseable {
     final ImportShare share;
     final Shards shards;
     private final RunPolicy policy;
-    private final ImportProgress progress = new ImportProgress();
+    final ImportProgress progress = new ImportProgress();
     private final ImportNotes<LoadedInput.Note> blockNotes;
     private final ImportNotes<Loaded> inputNotes;
     private final ImportJobs jobs;
@@ -85,6 +85,11 @@ public final class BulkImport implements AutoCloseable {
         }
     }
 
+    /** That of the lowest block of all inputs, once they are loaded. */
+    public long firstHeight() {
+        return blocks().height();
+    }
+
     /** The first call claims the archive. */
     ImportClaim claim() throws IOException {
         if (claim == null) {
@@ -121,17 +126,16 @@ public final class BulkImport implements AutoCloseable {
     }
 
     /**
-     * Indexes the first blocks, as the entries from {@code firstSequence} up to but not including {@code end}.
+     * Indexes the next blocks, as the entries from {@code firstSequence} up to but not including {@code end}.
      *
      * @param content the digest of all that the import will publish
      * @param unsealed how many blocks it publishes after those. They are read back
      */
-    Catalog index(Hash content, long firstSequence, long end, int unsealed) throws IOException {
+    Catalog index(JoinedInputs blocks, Hash content, long firstSequence, long end, int unsealed) throws IOException {
         Hash plan = Hash.sha256(List.of(content.toBytes(), new Hash(0, 0, firstSequence, end).toBytes()));
         BulkBuilder builder = new BulkBuilder(policy, shards, archive, scratch, jobs, plan.w0());
         String notes = ImportNotes.name(plan) + "-" + team().formation();
         BulkIndexer indexer = new BulkIndexer(builder, shards, archive, jobs, share, notes, progress, team());
-        JoinedInputs blocks = blocks();
         progress.begin(
                 "Indexing",
                 indexer.cutBlocks(),

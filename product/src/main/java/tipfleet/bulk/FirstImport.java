@@ -12,9 +12,12 @@ import tipfleet.coordinator.node.FirstRecord;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
@@ -23,6 +26,7 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogPages;
 import tipfleet.storage.run.Catalog;
 
@@ -31,6 +35,14 @@ public final class FirstImport {
     private static final int WRITES_AT_ONCE = 64;
     private static final int PAGES_PER_BATCH = 1_024;
     private static final String PLACE = "first";
+
+    /**
+     * What the inputs hold. The fleet's own blocks begin with the last starting state, as in the fleet that they were exported from.
+     *
+     * @param past the blocks below those, if any
+     * @param ownHash that of the log, once the own blocks have all settled
+     */
+    private record Contents(Hash digest, @Nullable ImportedPast past, StartingState own, LogHash ownHash) {}
 
     private final BulkImport bulk;
     private final Archive archive;
@@ -45,10 +57,7 @@ public final class FirstImport {
         var _ = finishedImport();
         claimArchive();
         bulk.load(inputs);
-        LogHash whole = LogHash.EMPTY;
-        for (JoinedInputs blocks = bulk.blocks(); blocks.remaining() > 0; ) {
-            whole = plus(whole, blocks.next());
-        }
+        Contents whole = contents();
         Chain chain = finishedImportOf(whole);
         if (chain == null) {
             chain = build(whole);
@@ -73,28 +82,61 @@ public final class FirstImport {
             claim.withdraw();
             throw e;
         }
+        // An import of an older release would not look for the manifest.
+        archive.requireLevel(FeatureLevel.SUPPORTED, ImportNotes.TIMEOUT);
+    }
+
+    private Contents contents() throws IOException {
+        JoinedInputs all = bulk.blocks();
+        long first = all.height();
+        Hash digest = all.digestBelow(Long.MAX_VALUE);
+        List<StartingState> states = all.states();
+        StartingState own = states.isEmpty() ? new StartingState(first, 0) : states.getLast();
+        LogHash ownHash = LogHash.EMPTY;
+        for (JoinedInputs blocks = blocksFrom(own); blocks.remaining() > 0; ) {
+            ownHash = plus(ownHash, blocks.next());
+        }
+        ImportedPast past = own.height() == first
+                ? null
+                : ImportedPast.of(first, own.height(), states.subList(0, states.size() - 1));
+        return new Contents(digest, past, own, ownHash);
+    }
+
+    private JoinedInputs blocksFrom(StartingState state) throws IOException {
+        JoinedInputs blocks = bulk.blocks();
+        blocks.visitBelow(state.height(), (_, _) -> {});
+        return blocks;
     }
 
     /** It leaves unsealed the blocks that a fork may still replace. */
-    private Chain build(LogHash whole) throws IOException {
+    private Chain build(Contents whole) throws IOException {
         DistinctHashes.require(
-                visitor -> bulk.blocks().visitBelow(Long.MAX_VALUE, visitor), whole.count(), bulk.shards);
-        Hash content = bulk.blocks().digestBelow(Long.MAX_VALUE);
+                visitor -> bulk.blocks().visitBelow(Long.MAX_VALUE, visitor),
+                bulk.blocks().remaining(),
+                bulk.shards);
         int window = Policy.DEFAULT.forkWindow();
-        Catalog sealed = bulk.index(content, 0, whole.count() - window, window);
+        Catalog sealed = bulk.index(
+                blocksFrom(whole.own()), whole.digest(), 0, whole.ownHash().count() - window, window);
+        Catalog all = sealed;
+        if (whole.past() != null) {
+            JoinedInputs below = bulk.blocks();
+            Catalog past = bulk.index(below, whole.digest(), whole.past().firstSequence(), 0, 0);
+            all = sealed.join(PastImport.below(below.next().header(), past));
+        }
         bulk.team().meetAt(Stage.INDEXED);
 
-        bulk.claim().decide(PLACE, content);
+        bulk.claim().decide(PLACE, whole.digest());
         Chain finished = finishedImportOf(whole);
         if (finished != null) {
             return finished;
         }
-        JoinedInputs blocks = bulk.blocks();
+        JoinedInputs blocks = blocksFrom(whole.own());
         List<Settled> lastPage = writePages(blocks, sealed.settledCount());
         bulk.team().meetAt(Stage.PAGED);
-        Chain chain = FirstRecord.chain(sealed, lastPage, blocks.next(window), blocks.stateFrom());
+        Chain chain = FirstRecord.chain(
+                sealed, lastPage, blocks.next(window), whole.own().stateFrom(), whole.past());
         if (finishedImportOf(whole) == null) {
-            FirstRecord.publish(archive, sealed, chain);
+            FirstRecord.publish(archive, all, chain);
         }
         return chain;
     }
@@ -118,19 +160,24 @@ public final class FirstImport {
     }
 
     /** Like {@link #finishedImport}, and throws if that is of other blocks. */
-    private @Nullable Chain finishedImportOf(LogHash whole) throws IOException {
+    private @Nullable Chain finishedImportOf(Contents whole) throws IOException {
         Chain finished = finishedImport();
-        if (finished != null && !(whole.equals(hashWithWindow(finished)) && hasSameMarks(finished))) {
+        if (finished != null && !isOf(whole, finished)) {
             throw new SetupException("the archive " + archive + " holds an import of other blocks; give an empty one");
         }
         return finished;
     }
 
-    private boolean hasSameMarks(Chain finished) throws IOException {
-        JoinedInputs blocks = bulk.blocks();
-        blocks.visitBelow(Long.MAX_VALUE, (_, _) -> {});
-        return blocks.stateFrom()
-                == Objects.requireNonNull(finished.tip()).finality().stateFrom();
+    private boolean isOf(Contents whole, Chain finished) throws IOException {
+        if (whole.past() != null && whole.past().equals(finished.past())) {
+            JoinedInputs blocks = bulk.blocks();
+            new ArchivedLog(archive, finished)
+                    .forEach(whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block()));
+        }
+        return whole.ownHash().equals(hashWithWindow(finished))
+                && Objects.equals(whole.past(), finished.past())
+                && whole.own().stateFrom()
+                        == Objects.requireNonNull(finished.tip()).finality().stateFrom();
     }
 
     /** The chain that an import has published here, if any. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tipfleet.storage.archive.ArchiveKeys;
 
 /**
  * One process of an import. Its manifest's name says all of this, so a listing shows which attempts have been replaced.
@@ -15,7 +16,7 @@ import java.util.regex.Pattern;
  * @param random orders two that began at once
  */
 record ImportAttempt(long number, long random, ImportShare share) {
-    private static final String MANIFESTS = "manifests/";
+    private static final String MANIFESTS = ArchiveKeys.IMPORT_MANIFESTS.substring(ImportNotes.PREFIX.length());
     private static final Pattern NAME =
             Pattern.compile(MANIFESTS + "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,4})-of-(\\d{1,4})");
 

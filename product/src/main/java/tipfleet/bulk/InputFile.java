@@ -72,7 +72,7 @@ public final class InputFile implements BlockInput {
                 case FRAMES -> nextFrame();
                 case ONE_BINARY_BLOCK -> number == 1 ? in.readNBytes(MAX_BLOCK_BYTES) : null;
             };
-            return bytes == null ? null : new Raw(number, Bytes.wrap(bytes), form != Form.LINES, 0);
+            return bytes == null ? null : new Raw(number, Bytes.wrap(bytes), form != Form.LINES, 0, false);
         } catch (IOException e) {
             String problem = e instanceof EOFException ? "the file ends early" : e.getMessage();
             throw new SetupException((number == 0 ? path : label() + " " + number) + ": " + problem, e);

@@ -12,6 +12,7 @@ import tipfleet.bulk.BlockInput.Source;
 import tipfleet.bulk.LoadedInput.Entry;
 import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 
@@ -21,8 +22,8 @@ final class JoinedInputs {
     private final Deque<LoadedInput> waiting;
     private final List<Cursor> open = new ArrayList<>();
     private final long endHeight;
+    private final StartingStates states;
     private long height;
-    private long stateFrom;
     private @Nullable LoadedInput stateInput;
     private @Nullable BlockInfo last;
     private Hash digest = new Hash(0, 0, 0, 0);
@@ -41,6 +42,7 @@ final class JoinedInputs {
                     "the ledger would begin at " + waiting.getFirst().label() + " " + height
                             + " without the accounts that it does not change; give that range --state");
         }
+        states = new StartingStates(height);
         endHeight = inputs.stream().mapToLong(LoadedInput::endHeight).max().orElseThrow();
     }
 
@@ -71,9 +73,9 @@ final class JoinedInputs {
         return endHeight - height;
     }
 
-    /** The mark that the blocks so far have given. */
-    long stateFrom() {
-        return stateFrom;
+    /** Those that the blocks so far have marked. */
+    List<StartingState> states() {
+        return states.known();
     }
 
     /** Reads on to that height, and returns a digest of the blocks below it and their marks. It does not depend on their inputs' form. */
@@ -119,8 +121,7 @@ final class JoinedInputs {
                 throw new SetupException("block %d differs between %s and %s"
                         .formatted(height, first.place(height), other.place(height)));
             }
-            if (other.at(height).stateFrom() > stateFrom) {
-                stateFrom = other.at(height).stateFrom();
+            if (states.take(other.at(height))) {
                 stateInput = other.input;
             }
         }
@@ -129,8 +130,10 @@ final class JoinedInputs {
             LoadedInput.requireChild(last.header(), entry.block(), first.place(height));
         }
         last = entry.block();
-        digest =
-                Hash.sha256(List.of(digest.toBytes(), last.digest().toBytes(), new Hash(0, 0, 0, stateFrom).toBytes()));
+        digest = Hash.sha256(List.of(
+                digest.toBytes(),
+                last.digest().toBytes(),
+                new Hash(0, 0, states.last().height(), states.last().stateFrom()).toBytes()));
         height++;
         return last;
     }
@@ -138,7 +141,11 @@ final class JoinedInputs {
     /** Only the input that began a starting state has its other parts, unless one file was split into several. */
     private void requirePartOfState(Cursor next) throws IOException {
         LoadedInput began = stateInput;
-        if (began != null
+        long stateFrom = states.last().stateFrom();
+        if (stateFrom >= endHeight) {
+            throw new SetupException("%s: the starting state takes the blocks up to %d, but the inputs end at %d"
+                    .formatted(next.place(height), stateFrom, endHeight - 1));
+        } else if (began != null
                 && height <= stateFrom
                 && open.stream()
                         .noneMatch(cursor -> cursor.input.source() == began.source()

@@ -37,7 +37,7 @@ public final class NodeInput implements BlockInput {
 
     @Override
     public String settings() {
-        return range.checks() + ", state from " + range.stateFrom();
+        return range.checks() + ", " + source() + ", state from " + range.stateFrom();
     }
 
     @Override
@@ -47,7 +47,12 @@ public final class NodeInput implements BlockInput {
             return null;
         }
         position = block.height() - from;
-        return new Raw(block.height(), Bytes.wrap(BinaryBlock.toBytes(block)), true, range.stateFrom());
+        return new Raw(
+                block.height(),
+                Bytes.wrap(BinaryBlock.toBytes(block)),
+                true,
+                range.stateFrom(),
+                beginsLedger && block.height() == from);
     }
 
     @Override

@@ -5,15 +5,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -24,6 +26,15 @@ import tipfleet.storage.run.SizedRun;
 
 /** Adds blocks below the first of a running fleet. Publishing their runs changes no answer, until a tip is marked with that past. */
 public final class PastImport {
+    /** The running fleet. */
+    public interface Fleet {
+        /** Throws unless the fleet sees the manifest with that key in its own archive. */
+        default void requireManifest(String key) throws IOException {}
+
+        /** Returns once every later tip will have that past. */
+        void add(ImportedPast past) throws IOException;
+    }
+
     private final BulkImport bulk;
     private final Archive archive;
 
@@ -37,13 +48,19 @@ public final class PastImport {
         return run(inputs, differences, _ -> {});
     }
 
-    /** The same, and the import counts as finished only once {@code tell} has returned. */
-    public ImportedPast run(List<BlockInput> inputs, Consumer<String> differences, Parallel.Action<ImportedPast> tell)
-            throws IOException {
+    /** The same, and it tells the fleet. */
+    public ImportedPast run(List<BlockInput> inputs, Consumer<String> differences, Fleet fleet) throws IOException {
         var _ = chain();
+        ImportClaim claim = bulk.claim();
+        try {
+            fleet.requireManifest(ImportNotes.PREFIX + claim.attempt.manifestName());
+        } catch (SetupException e) {
+            claim.withdraw();
+            throw e;
+        }
         bulk.load(inputs);
         ImportedPast past = add(differences);
-        tell.with(past);
+        fleet.add(past);
         bulk.finish(past.ownFirstHeight());
         return past;
     }
@@ -53,32 +70,63 @@ public final class PastImport {
         Catalog fleets = new ArchivedCatalogs(archive, chain).read();
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
-        ImportedPast past = check(chain, own, lowest);
-        if (chain.past() != null && chain.past().firstHeight() <= past.firstHeight() && lowest <= past.firstHeight()) {
-            bulk.team().meetAt(Stage.INDEXED);
-            return chain.past();
-        } else if (past.firstHeight() > lowest) {
-            // A run of counts or assets cannot be split, so a past may begin only where an import's runs do.
-            throw new SetupException("an earlier import from block %d did not finish; give all the blocks from there on"
-                    .formatted(lowest));
-        } else if (past.firstHeight() == lowest) {
+        check(chain, own, lowest);
+        ImportedPast past = extended(chain, own.height());
+        if (past.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
             return past;
         }
 
         requireDistinctHashes(chain, past, lowest);
         Hash content = bulk.blocks().digestBelow(lowest);
-        Catalog imported = bulk.index(content, past.firstSequence(), lowest - own.height(), 0);
+        JoinedInputs blocks = bulk.blocks();
+        Catalog imported = bulk.index(blocks, content, blocks.height() - own.height(), lowest - own.height(), 0);
         if (lowest == own.height() && bulk.share.number() == 1) {
             new SeamAccounts(archive, imported).compareWith(startingBlocks(chain, own), differences);
         }
+        bulk.team().meetAt(Stage.INDEXED);
+        bulk.claim().decide("below-" + lowest, content);
+        publish(below(own, imported), lowest);
+        return past;
+    }
+
+    /** The catalog of a past. The fleet's starting state replaces all its balances. */
+    static Catalog below(BlockHeader own, Catalog imported) {
         List<SizedRun> runs = imported.runs().stream()
                 .filter(each -> !each.run().kind().equals(Indexes.BALANCES))
                 .toList();
-        bulk.team().meetAt(Stage.INDEXED);
-        bulk.claim().decide("below-" + lowest, content);
-        publish(new Catalog(imported.salt(), own, imported.top(), LogHash.EMPTY, runs), lowest);
-        return past;
+        return new Catalog(imported.salt(), own, imported.top(), LogHash.EMPTY, runs);
+    }
+
+    /** The past that the fleet knows, with the inputs' starting states below it. */
+    private ImportedPast extended(Chain chain, long ownHeight) throws IOException {
+        ImportedPast known = chain.past();
+        JoinedInputs blocks = bulk.blocks();
+        long first = blocks.height();
+        long end = known == null ? ownHeight : known.firstHeight();
+        blocks.visitBelow(first < end ? end : ownHeight, (_, _) -> {});
+        List<StartingState> states = new ArrayList<>(blocks.states());
+        if (known != null && first >= end) {
+            if (first == end && ImportedPast.of(first, ownHeight, states).stateFrom() != known.stateFrom()) {
+                throw new SetupException(
+                        "an earlier import has published these blocks with another stateFrom, which cannot be replaced");
+            }
+            return known;
+        }
+        if (known != null) {
+            states.addAll(beginsWithState(known, chain) ? known.states() : known.knownStates());
+        }
+        StartingStates.requireFew(states);
+        return ImportedPast.of(first, ownHeight, states);
+    }
+
+    /** A first block that lists all its changes reads like any other, whether or not it also has a state. */
+    private boolean beginsWithState(ImportedPast past, Chain chain) throws IOException {
+        BlockInfo first = new ArchivedLog(archive, chain)
+                .from(past.firstSequence())
+                .getFirst()
+                .block();
+        return past.stateFrom() != 0 || new UnlistedAccounts(SeamAccounts.read(archive, first)).anyHasLost();
     }
 
     private Chain chain() throws IOException {
@@ -86,7 +134,7 @@ public final class PastImport {
         if (chain == null || chain.tip() == null) {
             throw new SetupException(
                     "the fleet has no block yet; import into an empty archive, and start a fleet on that");
-        } else if (chain.logHash() == null) {
+        } else if (chain.logHash() == null || chain.level() < FeatureLevel.TWO) {
             throw new SetupException(
                     "the fleet's upgrade has not finished; import once every node is upgraded and a block has come");
         } else if (chain.tip().finality().stateFrom() > Math.max(0, chain.tip().finalHeight())) {
@@ -103,7 +151,7 @@ public final class PastImport {
     }
 
     /** Throws unless the inputs join the fleet's lowest block, and have the fleet's blocks wherever both have a final one. */
-    private ImportedPast check(Chain chain, BlockHeader own, long lowest) throws IOException {
+    private void check(Chain chain, BlockHeader own, long lowest) throws IOException {
         JoinedInputs blocks = bulk.blocks();
         long first = blocks.height();
         if (first >= own.height()) {
@@ -112,6 +160,13 @@ public final class PastImport {
         } else if (first + blocks.remaining() < lowest) {
             throw new SetupException("no input has the blocks from %d to %d, which come before the fleet's first"
                     .formatted(first + blocks.remaining(), lowest - 1));
+        }
+        long served = chain.past() == null ? own.height() : chain.past().firstHeight();
+        if (served != lowest && first != Math.min(served, lowest)) {
+            // A run of counts or assets cannot be split, and only those inputs know where their starting state ends.
+            throw new SetupException(
+                    "an earlier import from block %d did not finish; first run it again, with the blocks from there on"
+                            .formatted(Math.min(served, lowest)));
         }
         if (lowest == own.height()) {
             blocks.requireHash(own.height() - 1, own.parent());
@@ -122,17 +177,16 @@ public final class PastImport {
                         blocks.requireHash(
                                 entry.block().height() - 1, entry.block().parent());
                     }
-                    if (entry.sequence() < 0 && !(first < lowest && carriesState(entry.block(), lowest, chain))) {
+                    if (entry.sequence() < 0 && !carriesStateAbove(first, entry.block(), chain.past())) {
                         blocks.requireContent(entry.block());
                     }
                 });
-        return new ImportedPast(first, own.height(), blocks.stateFrom());
     }
 
     /** An older import has such a block without the starting state. */
-    private static boolean carriesState(BlockInfo imported, long lowest, Chain chain) {
-        return imported.height()
-                <= Math.max(lowest, chain.past() == null ? 0 : chain.past().stateFrom());
+    private static boolean carriesStateAbove(long first, BlockInfo imported, @Nullable ImportedPast past) {
+        StartingState state = past == null ? null : past.stateAt(imported.height());
+        return state != null && first < state.height() && imported.height() <= state.lastHeight();
     }
 
     private void requireDistinctHashes(Chain chain, ImportedPast past, long lowest) throws IOException {

@@ -52,8 +52,7 @@ final class SeamAccounts {
             Map<Address, Amount> starting = new HashMap<>();
             Set<Address> named = new HashSet<>();
             for (BlockInfo info : startingBlocks) {
-                Block block =
-                        new BlockFile(info, new ArchivedBlocks(archive).source(info, ImportNotes.TIMEOUT)).decode();
+                Block block = read(archive, info);
                 block.transactions().forEach(transaction -> named.addAll(transaction.parties()));
                 block.accounts().stream()
                         .filter(account -> range.run()
@@ -73,6 +72,10 @@ final class SeamAccounts {
                 }
             });
         }
+    }
+
+    static Block read(ObjectStore archive, BlockInfo info) throws IOException {
+        return new BlockFile(info, new ArchivedBlocks(archive).source(info, ImportNotes.TIMEOUT)).decode();
     }
 
     private Map<Address, Amount> imported(Part range) throws IOException {

@@ -15,13 +15,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tipfleet.bulk.ExportMarks;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Finality;
-import tipfleet.protocol.chain.ImportedPast;
-import tipfleet.protocol.chain.Tip;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ChainFile;
@@ -71,37 +68,45 @@ final class ExportCommand implements Callable<Integer> {
                         "--chain needs a record of the tip, which says from which block the state is whole."
                                 + " Give --dir with a replica's folder, or delete the archive's newest record if it is damaged");
             }
-            print(BlockExport.from(directory, objects, known), known.tip(), known.past());
+            print(BlockExport.from(directory, objects, known), new ExportMarks(known));
         }
         return 0;
     }
 
-    private void print(BlockExport blocks, @Nullable Tip tip, @Nullable ImportedPast past) throws IOException {
+    private void print(BlockExport blocks, ExportMarks marks) throws IOException {
         // System.out would swallow a failed write, and an export cut short by a full disk would look complete.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
         if (!chain) {
-            print(blocks.block(hash), 0, out);
+            print(new BlockJson.Exported(blocks.block(hash), 0, null), out);
             return;
+        } else if (marks.hasStateInParts()) {
+            requireJson("this ledger's starting state came in parts");
         }
-        Finality marks = tip == null ? Finality.NONE : tip.finality();
-        long stateFrom = Math.max(marks.stateFrom(), past == null ? 0 : past.stateFrom());
+        boolean isFirst = true;
         for (BlockExport.Wanted each : blocks.chain(hash)) {
-            print(blocks.block(each), stateFrom, out);
-            stateFrom = 0;
+            print(marks.mark(blocks.block(each), isFirst), out);
+            isFirst = false;
         }
     }
 
-    private void print(Block block, long stateFrom, OutputStream out) throws IOException {
-        if (binary && stateFrom != 0) {
-            throw new SetupException(
-                    "this ledger's starting state came in parts, which only JSON can say; leave out --binary");
-        } else if (binary) {
-            out.write(BranchBody.frame(block));
+    private void print(BlockJson.Exported exported, OutputStream out) throws IOException {
+        if (exported.stateBegins()) {
+            requireJson("a second starting state begins at block "
+                    + exported.block().height());
+        }
+        if (binary) {
+            out.write(BranchBody.frame(exported.block()));
         } else {
-            BlockJson.write(block, stateFrom, out);
+            BlockJson.write(exported, out);
             out.write('\n');
         }
         out.flush();
+    }
+
+    private void requireJson(String fact) {
+        if (binary) {
+            throw new SetupException(fact + ", which only JSON can say; leave out --binary");
+        }
     }
 
     /** That of the archive's newest record, or if that has no tip, the newest in a replica's folder. */

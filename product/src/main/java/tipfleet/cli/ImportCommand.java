@@ -1,7 +1,6 @@
 package tipfleet.cli;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import tipfleet.bulk.ImportShare;
 import tipfleet.bulk.InputFile;
 import tipfleet.bulk.NodeInput;
 import tipfleet.bulk.PastImport;
+import tipfleet.bulk.RunningFleet;
 import tipfleet.ingest.follow.ReadSettings;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ImportedPast;
@@ -108,8 +108,12 @@ final class ImportCommand implements Callable<Integer> {
     private void importFirst(List<BlockInput> inputs) throws IOException {
         try (ObjectStore store = archive.required().open()) {
             FleetId id = new Archive(store, () -> null).mark(FleetId.random(), TIMEOUT);
-            BlockInfo tip = withProgress(store, id, bulk -> new FirstImport(bulk).run(inputs));
-            System.out.println("Imported. A new fleet on " + store + " starts at block " + tip + ".");
+            String report = withProgress(store, id, bulk -> {
+                BlockInfo tip = new FirstImport(bulk).run(inputs);
+                return "Imported. A new fleet on %s starts at block %s. It has the history from block %d."
+                        .formatted(store, tip, bulk.firstHeight());
+            });
+            System.out.println(report);
         }
     }
 
@@ -122,18 +126,9 @@ final class ImportCommand implements Callable<Integer> {
             ImportedPast past = withProgress(
                     store,
                     id,
-                    bulk -> new PastImport(bulk).run(inputs, System.out::println, added -> tell(admin, added)));
+                    bulk -> new PastImport(bulk).run(inputs, System.out::println, new RunningFleet(admin, bulk)));
             System.out.println("Imported. From its next block on, the fleet has the history from block "
                     + past.firstHeight() + ".");
-        }
-    }
-
-    private static void tell(AdminClient admin, ImportedPast past) throws IOException {
-        try {
-            admin.imported(past);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the import is stopping");
         }
     }
 

@@ -100,6 +100,9 @@ class BulkImportTest extends ImportFixture {
                                 .replace(
                                         blocks.get(10).hash().toString(),
                                         blocks.get(3).hash().toString())));
+        assertRefused(
+                "takes the blocks up to 110, but the inputs end at 109",
+                file("state", "{\"stateFrom\":110," + lines(0, 10).substring(1)));
         assertRefused("zstd: only gzip", file("zstd", HexFormat.of().parseHex("28b52ffd0000")));
         assertRefused("blank has no block", file("blank", "\n"));
         assertRefused("empty has no block", file("empty", ""), start);

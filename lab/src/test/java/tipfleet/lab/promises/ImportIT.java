@@ -72,6 +72,14 @@ class ImportIT {
             blocks.subList(300, blocks.size()).forEach(fleet::publish);
             List<String> before = answers(fleet, blocks.getLast());
 
+            if (posted == 3) {
+                assertThat(Launcher.run("backup", folder.resolve("archive"), folder.resolve("early"))
+                                .status())
+                        .isZero();
+                Launcher.Result astray = fleet.run("import", "--archive", folder.resolve("early"), past);
+                assertThat(astray.status()).isEqualTo(2);
+                assertThat(astray.err()).contains("and not a copy");
+            }
             Launcher.Result result = fleet.run("import", past);
             assertThat(result.status()).as(result.err()).isZero();
             fleet.kill("replica-0");

@@ -57,6 +57,7 @@ final class AdminRoutes {
     private final FleetReporter reporter;
     private final ApiClient api;
     private final PermitCheck check;
+    private final PastCheck pastCheck;
 
     AdminRoutes(
             CoordinatorHost host,
@@ -64,7 +65,9 @@ final class AdminRoutes {
             ArchivedMoves archivedMoves,
             FleetReporter reporter,
             ApiClient api,
-            PermitCheck check) {
+            PermitCheck check,
+            PastCheck pastCheck) {
+        this.pastCheck = pastCheck;
         this.check = check;
         this.archivedMoves = archivedMoves;
         this.host = host;
@@ -78,6 +81,7 @@ final class AdminRoutes {
         server.route("GET", "/v1/fleet", Set.of(OPERATOR, MONITOR, COORDINATOR), this::fleet)
                 .route("POST", "/v1/drain", this::drain)
                 .route("GET", "/v1/identity", call -> identify(call, identity.id()))
+                .route("POST", "/v1/importing", this::importing)
                 .route("POST", "/v1/imported", this::imported)
                 .route("POST", "/v1/members/replace", this::replace)
                 .route("POST", "/v1/restore", this::restore)
@@ -122,12 +126,20 @@ final class AdminRoutes {
         call.respondJson(200, new AdminClient.Identity(fleet.toString()));
     }
 
+    private void importing(ApiCall call) throws IOException {
+        call.allowOnlyParameters();
+        AdminClient.Importing body = required("the body", call.json(AdminClient.Importing.class));
+        pastCheck.requireManifest(required("manifest", body.manifest()));
+        call.respondJson(200, body);
+    }
+
     private void imported(ApiCall call) throws IOException, InterruptedException {
         call.allowOnlyParameters(LOCAL);
         ImportedPast past = required("the body", call.json(ImportedPast.class));
         if (past.firstHeight() < 0 || past.firstHeight() >= past.ownFirstHeight()) {
             throw ApiException.badRequest("firstHeight: expected a height below ownFirstHeight");
         } else if (!forwarded(call, "/v1/imported", past)) {
+            pastCheck.require(past, host.observe().join().status());
             commit(new Command.ImportPast(past));
         }
         call.respondJson(200, past);

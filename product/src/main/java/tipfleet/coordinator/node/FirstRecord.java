@@ -2,6 +2,7 @@ package tipfleet.coordinator.node;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.Terms;
@@ -10,6 +11,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.log.PublisherWord;
 import tipfleet.protocol.log.ReplicatedState.Snapshot;
@@ -37,6 +39,16 @@ public final class FirstRecord {
      * @param window the blocks that a fork may still replace; at least one
      */
     public static Chain chain(Catalog sealed, List<Settled> lastSettled, List<BlockInfo> window, long stateFrom) {
+        return chain(sealed, lastSettled, window, stateFrom, null);
+    }
+
+    /** The same, with a past below its first block. */
+    public static Chain chain(
+            Catalog sealed,
+            List<Settled> lastSettled,
+            List<BlockInfo> window,
+            long stateFrom,
+            @Nullable ImportedPast past) {
         Finality marks = new Finality(null, null, stateFrom);
         BlockInfo lowest = window.getFirst();
         Chain chain = new Chain(
@@ -57,6 +69,7 @@ public final class FirstRecord {
                 null,
                 null,
                 null);
+        chain = past == null ? chain : chain.apply(new ChainEvent.PastImported(past));
         for (BlockInfo block : window) {
             chain = chain.apply(new ChainEvent.BlockRegistered(block, marks));
             chain = chain.apply(chain.moveTip(block.hash(), window.size(), 0));

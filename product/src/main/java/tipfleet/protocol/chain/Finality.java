@@ -64,7 +64,17 @@ public record Finality(
 
     /** Whether every account is known as of that height. */
     public boolean hasWholeStateAt(long height) {
-        return height >= (past != null && height < past.ownFirstHeight() ? past.stateFrom() : stateFrom);
+        return height
+                >= (past != null && height < past.ownFirstHeight()
+                        ? past.stateAt(height).stateFrom()
+                        : stateFrom);
+    }
+
+    /** The height from which no state is incomplete. */
+    public long wholeStateFrom() {
+        return past == null
+                ? stateFrom
+                : past.states().stream().mapToLong(StartingState::stateFrom).reduce(stateFrom, Math::max);
     }
 
     /** Whether no mark is above a block of this height, and the finalized one is not above the safe one. */

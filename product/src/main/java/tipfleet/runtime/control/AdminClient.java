@@ -16,6 +16,8 @@ import tipfleet.runtime.os.FleetId;
 
 /** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
 public final class AdminClient {
+    public static final String REPLICAS_BEHIND = "replicas_behind";
+
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -62,7 +64,13 @@ public final class AdminClient {
                 .fleet());
     }
 
-    /** Says that the archive has that past. It may be repeated. */
+    /** Throws unless the fleet's archive has the manifest with that key. */
+    public void importing(String manifest) throws IOException, InterruptedException {
+        firstAnswer(node ->
+                api.post(node.resolve("/v1/importing"), new Importing(manifest), Importing.class, CHANGE_TIMEOUT));
+    }
+
+    /** Says that the archive has that past. It may be repeated, and must be after {@link #REPLICAS_BEHIND}. */
     public void imported(ImportedPast past) throws IOException, InterruptedException {
         firstAnswer(node -> api.post(node.resolve("/v1/imported"), past, ImportedPast.class, CHANGE_TIMEOUT));
     }
@@ -125,6 +133,9 @@ public final class AdminClient {
 
     /** The answer of {@code GET /v1/identity}. */
     public record Identity(String fleet) {}
+
+    /** The body of {@code POST /v1/importing}. */
+    public record Importing(String manifest) {}
 
     /** The body of {@code POST /v1/drain}. */
     public record Drain(String replica, Boolean drained) {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.index.Indexes;
@@ -19,8 +20,12 @@ public record AssetsRead(Address address, Paging paging) implements PageRead<Add
 
     @Override
     public Lookup<Page<Address>> page(ChainView chain) {
+        long first = firstHeight(chain);
+        if (first < chain.firstHeight()) {
+            return Lookup.absent(Absence.CURSOR_ABANDONED);
+        }
         Map<Address, Long> firstHeights = new TreeMap<>();
-        ScanRange all = ScanRange.down(chain.tip().height(), chain.firstHeight(), Integer.MAX_VALUE);
+        ScanRange all = ScanRange.down(chain.tip().height(), first, Integer.MAX_VALUE);
         chain.snapshot().scan(Indexes.ASSETS, Bytes.wrap(address.toBytes()), all, entry -> {
             firstHeights.merge(Address.of(entry.value().array()), entry.height(), Math::min);
             return firstHeights.size() <= MOST_ASSETS;
@@ -39,10 +44,27 @@ public record AssetsRead(Address address, Paging paging) implements PageRead<Add
                 .stream()
                         .filter(each -> range.contains(each.height(), each.index()))
                         .allMatch(builder::offer);
-        Page<Ranked> page =
-                builder.build(last -> paging.at(chain.header(last.height()), last.index()), chain.historyFrom());
+        Page<Ranked> page = builder.build(
+                last -> cursor(last, first, chain),
+                first > chain.firstHeight() ? Long.valueOf(first) : chain.historyFrom());
         return Lookup.of(
                 new Page<>(page.items().stream().map(Ranked::asset).toList(), page.next(), page.historyFrom()));
+    }
+
+    /** An import moves tokens to lower heights, and so changes every rank. Later pages therefore keep to the first page's history. */
+    private long firstHeight(ChainView chain) {
+        Cursor cursor = paging.cursor();
+        return cursor == null || cursor.position() == 0
+                ? chain.firstHeight()
+                : cursor.block().height() + 1 - cursor.position();
+    }
+
+    /** While an import is possible, its position counts the blocks of that history, up to its own. */
+    private Cursor cursor(Ranked last, long first, ChainView chain) {
+        long blocks = last.height() + 1 - first;
+        boolean counts = first > 0 && blocks <= Integer.MAX_VALUE && chain.hasLevel(FeatureLevel.TWO);
+        return new Cursor(
+                paging.list(), BlockName.of(chain.header(last.height())), last.index(), counts ? (int) blocks : 0);
     }
 
     @Override

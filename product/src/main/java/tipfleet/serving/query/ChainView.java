@@ -138,9 +138,9 @@ public final class ChainView {
         return hasLevel(FeatureLevel.ONE) && heights.after() < first - 1 ? first : null;
     }
 
-    /** The first height at which every account is known. */
+    /** The height from which every account is always known. */
     public long stateFrom() {
-        return marks.stateFrom();
+        return marks.wholeStateFrom();
     }
 
     public Lookup<BlockHeader> block(BlockId id) {

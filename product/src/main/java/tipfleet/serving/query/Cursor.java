@@ -11,7 +11,7 @@ import tipfleet.protocol.ledger.Hash;
  * The place of a page's last item in one list. It holds nothing of the replica or tip that issued it, so it works on any.
  *
  * <p>The text is URL-safe Base64 of a version byte, the height, the block's hash, the index, the position if
- * the list's items lie within transactions, and a checksum of those and
+ * the list's items lie within transactions or {@link AssetsRead} gives one, and a checksum of those and
  * of the list's name. So a cursor that is mangled, or comes from another list, makes a malformed request. Otherwise it
  * would pass for a fork, or skip items: Bob's cursor at block 50 would hide all that Alice did after block 50.
  */
@@ -31,6 +31,7 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
         public static final ListName TRANSACTIONS = new ListName('c', Bytes.EMPTY);
 
         private static final char EVENTS = 'e';
+        private static final char ASSETS = 'a';
 
         /** The logs or transfers that a search with that description finds. */
         public static ListName events(Bytes search) {
@@ -46,8 +47,8 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
             return Character.toLowerCase(kind) == EVENTS;
         }
 
-        private int cursorBytes() {
-            return hasPositions() ? BYTES + Integer.BYTES : BYTES;
+        private boolean mayHavePositions() {
+            return hasPositions() || Character.toLowerCase(kind) == ASSETS;
         }
 
         public static ListName history(Address account) {
@@ -55,7 +56,7 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
         }
 
         public static ListName assets(Address account) {
-            return new ListName('a', Bytes.wrap(account.toBytes()));
+            return new ListName(ASSETS, Bytes.wrap(account.toBytes()));
         }
 
         public static ListName logs(Hash transaction) {
@@ -68,7 +69,8 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
     }
 
     public static Cursor parse(ListName list, String text) {
-        if (text.length() != Math.ceilDiv(list.cursorBytes() * 4, 3) || text.endsWith("=")) {
+        boolean hasPosition = list.mayHavePositions() && text.length() > Math.ceilDiv(BYTES * 4, 3);
+        if (text.length() != Math.ceilDiv(bytes(hasPosition) * 4, 3) || text.endsWith("=")) {
             throw new IllegalArgumentException(MALFORMED);
         }
         ByteBuffer in;
@@ -78,7 +80,7 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
             throw new IllegalArgumentException(MALFORMED, e);
         }
         Cursor cursor = new Cursor(
-                list, new BlockName(in.getLong(), Hash.read(in)), in.getInt(), list.hasPositions() ? in.getInt() : 0);
+                list, new BlockName(in.getLong(), Hash.read(in)), in.getInt(), hasPosition ? in.getInt() : 0);
         // Encoding it again checks the version, the list and the checksum at once.
         if (cursor.block.height() < 0
                 || cursor.index < 0
@@ -89,11 +91,16 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
         return cursor;
     }
 
+    private static int bytes(boolean hasPosition) {
+        return hasPosition ? BYTES + Integer.BYTES : BYTES;
+    }
+
     @Override
     public String toString() {
-        ByteBuffer out = ByteBuffer.allocate(list.cursorBytes()).put(VERSION).putLong(block.height());
+        boolean hasPosition = list.hasPositions() || position != 0;
+        ByteBuffer out = ByteBuffer.allocate(bytes(hasPosition)).put(VERSION).putLong(block.height());
         block.hash().write(out).putInt(index);
-        if (list.hasPositions()) {
+        if (hasPosition) {
             out.putInt(position);
         }
         CRC32C crc = new CRC32C();

@@ -260,7 +260,8 @@ final class Replica implements AutoCloseable {
                 store.counters().archiveReads.sum(),
                 lost,
                 chain.awaitsLogHash() ? store.logHash() : null,
-                (int) Math.round(100 * (1 - Headroom.idleShare())));
+                (int) Math.round(100 * (1 - Headroom.idleShare())),
+                store.lowestSealedHeight());
     }
 
     private final class Wiring implements SessionHost.Listener {

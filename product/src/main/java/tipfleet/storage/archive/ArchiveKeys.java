@@ -30,6 +30,7 @@ public final class ArchiveKeys {
     public static final String PARITY = "parity/";
     public static final String PROTECTED = "protected/";
     public static final String IMPORTS = "imports/";
+    public static final String IMPORT_MANIFESTS = IMPORTS + "1/manifests/";
     public static final String FOUNDINGS = "foundings/1/";
 
     /** After a key, it names a second copy of that object. */

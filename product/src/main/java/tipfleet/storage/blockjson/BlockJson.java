@@ -25,6 +25,7 @@ import tools.jackson.core.json.JsonFactory;
 /** Reads and writes one block as JSON, streaming. Neither direction closes its stream. */
 public final class BlockJson {
     static final String STATE_FROM = "stateFrom";
+    static final String STATE_BEGINS = "stateBegins";
     static final String HEAD = "head";
 
     /** Of an {@code ethereum} member, which counts from the member itself in every form of a block. */
@@ -64,9 +65,14 @@ public final class BlockJson {
      *
      * @param stateFrom the mark to post it with, which the first block of an exported chain carries; 0 for none
      * @param head whether a branch ends with it; null if the stream does not say
+     * @param stateBegins whether a new starting state begins with it, which replaces the accounts of all earlier blocks
      */
     public record Exported(
-            Block block, long stateFrom, @Nullable Boolean head) {}
+            Block block, long stateFrom, @Nullable Boolean head, boolean stateBegins) {
+        public Exported(Block block, long stateFrom, @Nullable Boolean head) {
+            this(block, stateFrom, head, false);
+        }
+    }
 
     /** Like {@link #read}, for one line of such a stream. */
     public static Exported readExported(InputStream in) throws IOException {
@@ -81,7 +87,7 @@ public final class BlockJson {
         default void begins() {}
     }
 
-    /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
+    /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. It refuses what no post can say. */
     public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
         Function<JsonParser, Exported> reader = json -> {
             consumer.begins();
@@ -89,6 +95,12 @@ public final class BlockJson {
         };
         try (JsonValues values = new JsonValues(in)) {
             for (Exported block = values.next(reader); block != null; block = values.next(reader)) {
+                if (block.stateBegins()) {
+                    throw new MalformedBlockException(
+                            FieldPath.ROOT,
+                            "a second starting state begins at block "
+                                    + block.block().height() + ", so only `import` can load this chain");
+                }
                 consumer.accept(block);
             }
         }
@@ -123,23 +135,31 @@ public final class BlockJson {
 
     /** Writes the block in the shortest form that {@link #read} takes, so it is within any limit that its source was within. */
     public static void write(Block block, OutputStream out) throws IOException {
-        write(block, 0, false, out);
+        write(new Exported(block, 0, null), false, out);
     }
 
     /** Writes the block on one line with every {@code data} member, and with the mark of an {@link Exported} block. */
     public static void write(Block block, long stateFrom, OutputStream out) throws IOException {
-        write(block, stateFrom, true, out);
+        write(new Exported(block, stateFrom, null), out);
     }
 
-    private static void write(Block block, long stateFrom, boolean withEmptyData, OutputStream out) throws IOException {
+    public static void write(Exported exported, OutputStream out) throws IOException {
+        write(exported, true, out);
+    }
+
+    private static void write(Exported exported, boolean withEmptyData, OutputStream out) throws IOException {
+        Block block = exported.block();
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
             json.writeStartObject();
             json.writeNumberProperty("height", block.height());
             json.writeStringProperty("hash", block.hash().toString());
             json.writeStringProperty("parent", block.parent().toString());
             json.writeNumberProperty("time", block.time());
-            if (stateFrom != 0) {
-                json.writeNumberProperty(STATE_FROM, stateFrom);
+            if (exported.stateBegins()) {
+                json.writeBooleanProperty(STATE_BEGINS, true);
+            }
+            if (exported.stateFrom() != 0) {
+                json.writeNumberProperty(STATE_FROM, exported.stateFrom());
             }
             json.writeArrayPropertyStart("transactions");
             block.transactions().forEach(transaction -> write(transaction, withEmptyData, json));

@@ -41,6 +41,7 @@ final class BlockReader {
     private final boolean exported;
 
     private long stateFrom;
+    private boolean stateBegins;
     private @Nullable Boolean head;
 
     private BlockReader(JsonParser json, boolean exported) {
@@ -54,7 +55,7 @@ final class BlockReader {
 
     static BlockJson.Exported readExported(JsonParser json) {
         BlockReader reader = new BlockReader(json, true);
-        return new BlockJson.Exported(reader.block(), reader.stateFrom, reader.head);
+        return new BlockJson.Exported(reader.block(), reader.stateFrom, reader.head, reader.stateBegins);
     }
 
     private Block block() {
@@ -77,6 +78,7 @@ final class BlockReader {
                 case "ethereum" -> ethereum = ethereum();
                 case String other when exported && other.equals(BlockJson.STATE_FROM) -> stateFrom = wholeNumber();
                 case String other when exported && other.equals(BlockJson.HEAD) -> head = truth();
+                case String other when exported && other.equals(BlockJson.STATE_BEGINS) -> stateBegins = truth();
                 default -> json.skipChildren();
             }
         }

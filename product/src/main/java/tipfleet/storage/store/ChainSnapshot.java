@@ -195,7 +195,8 @@ final class ChainSnapshot implements Snapshot {
             }
         }
         if (past != null && height < past.ownFirstHeight()) {
-            return sealed.importedAccount(address, height, bottom());
+            return sealed.importedAccount(
+                    address, height, Math.max(bottom(), past.stateAt(height).height()));
         }
         return sealedTop < (past == null ? firstHeight() : past.ownFirstHeight())
                 ? Account.unknown(address)

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.rpc.JsonRpc;
@@ -65,6 +66,26 @@ class ExplorerListsTest {
 
         fleet.stores.values().forEach(Stores::evictCache);
         assertAllLists();
+    }
+
+    @Test
+    void aCursorOfAssetsKeepsToItsHistoryWhenAnImportAddsOlderBlocks() throws IOException {
+        start(1).raiseLevel();
+        fleet.skippedTasks.add("merge");
+        grow(12);
+        for (String order : List.of("asc", "desc")) {
+            String assets = "/v1/accounts/" + ACCOUNTS.getFirst() + "/assets?order=" + order;
+            fleet.past = new ImportedPast(8, 11, 0);
+            List<JsonNode> before = pages(assets);
+            String cursor = get(assets + "&limit=2").get("next").stringValue();
+
+            fleet.past = new ImportedPast(5, 11, 0);
+            JsonNode rest = get(assets + "&cursor=" + cursor);
+
+            assertThat(pages(assets)).isNotEqualTo(before);
+            assertThat(rest.get("items")).containsExactlyElementsOf(before.subList(2, before.size()));
+            assertThat(rest.get("historyFrom").intValue()).isEqualTo(8);
+        }
     }
 
     @Test

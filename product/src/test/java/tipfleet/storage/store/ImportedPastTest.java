@@ -32,6 +32,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -112,7 +113,7 @@ class ImportedPastTest {
     void otherContentUnderImportedHashesIsRefused() throws IOException {
         start(7, 1, 2);
         List<Block> corrected = new ArrayList<>(past.subList(84, 90));
-        importBlocks(corrected.subList(2, 6));
+        fleet.past = importBlocks(corrected.subList(2, 6));
         corrected.set(4, with(corrected.get(4), corrected.get(4).hash(), List.of()));
 
         assertThatThrownBy(() -> importBlocks(corrected.subList(2, 6)))
@@ -121,10 +122,31 @@ class ImportedPastTest {
     }
 
     @Test
+    void anOlderImportKeepsOnlyTheStatesThatAreKnown() throws IOException {
+        start(9, 1, 2);
+        // Block 96 lists none of its payers, so it must be a state. Block 92 lists all, as any block does.
+        past.set(86, with(past.get(86), past.get(86).hash(), List.of()));
+        List<Account> parties = past.get(82).transactions().stream()
+                .flatMap(payment -> payment.parties().stream())
+                .distinct()
+                .map(Account::unknown)
+                .toList();
+        past.set(82, with(past.get(82), past.get(82).hash(), parties));
+
+        for (int first : List.of(86, 82, 78)) {
+            fleet.past = importBlocks(past.subList(first, first + 4));
+        }
+        fleet.round();
+
+        assertThat(fleet.past.knownStates()).containsExactly(new StartingState(96, 0));
+        assertThat(refusals(fleet.past)).isZero();
+    }
+
+    @Test
     void twoMachinesImportOnePastAfterAnother() throws Exception {
         start(8, 1, 2);
-        writeRecord();
         for (int first : List.of(86, 82)) {
+            writeRecord();
             List<ImportedPast> marks = Parallel.mapAll(List.of(0, 1), place -> {
                 Thread.sleep(1_000L * place);
                 return importShare(
@@ -132,6 +154,7 @@ class ImportedPastTest {
             });
             assertThat(marks)
                     .allMatch(mark -> mark.firstHeight() == past.get(first).height());
+            fleet.past = marks.getFirst();
         }
     }
 
@@ -272,24 +295,21 @@ class ImportedPastTest {
         List<BlockInfo> uploaded = Parallel.map(
                 window, 1, block -> new ArchivedBlocks(fleet.archive).put(EncodedBlock.of(block), Archives.TIMEOUT));
         Bytes state = StateEncoding.encode(
-                ReplicatedState.Snapshot.of(FirstRecord.chain(settled, fleet.log, uploaded, 0), List.of()));
+                ReplicatedState.Snapshot.of(FirstRecord.chain(settled, fleet.log, uploaded, 0, fleet.past), List.of()));
         Parallel.await(new ArchiveRecords(fleet.archive, Runnable::run)
                 .writeRecord(new Checkpoint(new LogPosition(1, 2, fleet.chain.size()), state)));
     }
 
-    /** Asks every store everything at a tip with that mark. An account that the fleet's first block lacks is empty from then on. */
+    /** Asks every store everything at a tip with that mark. An account that a starting state lacks is empty from then on. */
     private int refusals(ImportedPast mark) {
-        List<Block> seen = new ArrayList<>(past.stream()
-                .filter(block -> mark != null && block.height() >= mark.firstHeight())
-                .toList());
-        Map<Address, Account> starting = new HashMap<>();
-        seen.forEach(block -> block.accounts()
-                .forEach(account -> starting.put(account.address(), Account.unknown(account.address()))));
-        Block first = fleet.chain.getFirst();
-        first.accounts().forEach(account -> starting.put(account.address(), account));
-        seen.add(with(first, first.hash(), List.copyOf(starting.values())));
-        seen.addAll(fleet.chain.subList(1, fleet.chain.size()));
         List<Block> known = Stream.concat(past.stream(), fleet.chain.stream()).toList();
+        List<Block> seen = new ArrayList<>();
+        for (Block block :
+                known.subList(mark == null ? past.size() : (int) mark.firstSequence() + past.size(), known.size())) {
+            boolean begins = block.height() == OWN_FIRST
+                    || (mark != null && mark.stateAt(block.height()).height() == block.height());
+            seen.add(begins ? replacing(seen, block) : block);
+        }
 
         int refused = 0;
         for (BlockStore store : fleet.stores.values()) {
@@ -304,6 +324,14 @@ class ImportedPastTest {
             }
         }
         return refused;
+    }
+
+    private static Block replacing(List<Block> earlier, Block state) {
+        Map<Address, Account> accounts = new HashMap<>();
+        earlier.forEach(block -> block.accounts()
+                .forEach(account -> accounts.put(account.address(), Account.unknown(account.address()))));
+        state.accounts().forEach(account -> accounts.put(account.address(), account));
+        return with(state, state.hash(), List.copyOf(accounts.values()));
     }
 
     private static void assertCount(Snapshot snapshot, List<Block> seen, Address account) {

@@ -36,7 +36,7 @@ final class StoreQueries {
     }
 
     static JsonNode read(StoreFleet fleet, String id, Function<TipGate.Admitted, ByteBuffer> reader) {
-        try (Snapshot snapshot = fleet.stores.get(id).pin(fleet.chain.getLast().hash())) {
+        try (Snapshot snapshot = fleet.stores.get(id).pin(fleet.chain.getLast().hash(), fleet.past)) {
             var at = new TipGate.Admitted(new Tip(1, null, 0, Finality.NONE), snapshot);
             ByteBuffer body = SlowReads.allow(System.nanoTime() + TimeUnit.MINUTES.toNanos(5), () -> reader.apply(at));
             return RpcFixture.JSON.readTree(StandardCharsets.UTF_8.decode(body).toString());
