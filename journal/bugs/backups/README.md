@@ -4,6 +4,9 @@
 
 **Usual causes:** A copy was trusted without being read, and steps were not ordered for a crash between them.
 
+- [A copy that was renewed after a rewind kept the dead branch's pages](renewed-copy-keeps-dead-pages.md)
+- [A backup during which an import ended reported thousands of lost objects](import-marks-called-lost.md)
+- [A backup ended with 0, and lacked the imported past that its record named](backup-drops-imported-past.md)
 - [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](backup-copy-lacks-its-tip.md)
 - [An older release's backup ended with 0 on an archive that it could not read](old-tools-take-newer-archive.md)
 - [A backup that was killed after a rewind left a copy that no longer restored](killed-backup-spoils-pages.md)

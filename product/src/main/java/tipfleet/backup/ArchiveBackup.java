@@ -105,7 +105,10 @@ public final class ArchiveBackup {
 
         Recheck recheck = new Recheck(recheckPeriod, lastBegan(), Instant.now());
         HistoryCopy history = new HistoryCopy(source, guarded, record.chain(), catalogs, recheck, scratch);
-        long losses = history.copy(LogPage.firstRemembered(earlier), patience);
+        long paged = recheckPeriod.isZero()
+                ? 0
+                : GenerationStart.sharedAmongFirst(LogPage.firstRemembered(earlier), earlier, record.chain());
+        long losses = history.copy(paged, patience);
         // After the blocks, so that each one that was copied has its mark.
         losses += history.copyAll(ArchiveKeys.STAGED);
         losses += history.copyAll(ArchiveKeys.CLAIMS);

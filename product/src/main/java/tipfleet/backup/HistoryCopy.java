@@ -22,6 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
@@ -113,6 +114,11 @@ public final class HistoryCopy {
      * @return how many other objects both sides lack. Each is logged
      */
     public long copy(long pagedCount, Duration patience) throws IOException {
+        ImportedPast past = chain.past();
+        if (past != null && (catalog.top() == null || catalog.lowestHeight() > past.firstHeight())) {
+            throw new IOException("no readable catalog has the imported past from block " + past.firstHeight()
+                    + ", so the copy still restores to what it did before");
+        }
         heldBlocks = copyBlocks();
         copier.mirror(ArchiveKeys.PARITY, ArchivedParity::verify);
         copier.mirrorUnchecked(ArchiveKeys.MEMBERS)
@@ -151,6 +157,13 @@ public final class HistoryCopy {
             // The source keeps a spare for as long as it has no parity for that block.
             if (source.stat(spare, TIMEOUT).isEmpty()) {
                 copy.delete(spare, TIMEOUT);
+            }
+        }
+        for (String mark : copier.onlyInCopy(ArchiveKeys.STAGED)) {
+            // An import has published that block since.
+            if (source.stat(mark.replace(ArchiveKeys.STAGED, ArchiveKeys.BLOCKS), TIMEOUT)
+                    .isPresent()) {
+                copy.delete(mark, TIMEOUT);
             }
         }
         if (copy.stat(ArchiveKeys.HOLD, TIMEOUT).isPresent()) {

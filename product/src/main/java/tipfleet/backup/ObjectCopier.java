@@ -66,7 +66,18 @@ final class ObjectCopier {
         Set<String> offered = sizes(source, prefix).keySet();
         Set<String> held =
                 mirror(prefix, (_, _) -> {}, this::requireUncut, _ -> false).keySet();
-        return offered.stream().filter(key -> !held.contains(key)).sorted().toList();
+        offered.removeAll(held);
+        if (!offered.isEmpty()) {
+            // The others were deleted meanwhile.
+            offered.retainAll(sizes(source, prefix).keySet());
+        }
+        return offered.stream().sorted().toList();
+    }
+
+    Set<String> onlyInCopy(String prefix) throws IOException {
+        Set<String> held = sizes(copy, prefix).keySet();
+        held.removeAll(sizes(source, prefix).keySet());
+        return held;
     }
 
     private void requireUncut(String key, Path file) throws IOException {

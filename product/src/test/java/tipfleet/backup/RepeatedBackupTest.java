@@ -1,6 +1,7 @@
 package tipfleet.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -10,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,19 +25,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.replica.FolderProof;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.LogPages;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 
@@ -234,6 +242,55 @@ class RepeatedBackupTest extends BackedUpFleet {
         assertThatThrownBy(() -> backUp(source)).hasMessageContaining("still restores");
 
         assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(first);
+    }
+
+    @Test
+    void aRecordWhosePastNoCatalogHasDoesNotReplaceTheRestorePoint() throws IOException {
+        serve(3);
+        record();
+        Chain first = backUp(source).chain();
+        chain = chain.apply(new ChainEvent.PastImported(new ImportedPast(-5, 0, 0)));
+        serveUnsealed(1);
+        record();
+
+        assertThatThrownBy(() -> backUp(source)).hasMessageContaining("imported past");
+
+        assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(first);
+    }
+
+    @Test
+    void theMarksThatAnImportDeletesMeanwhileAreNeitherLostNorKept() throws IOException {
+        List<String> marks = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            backUp(source);
+            BlockInfo block = new ArchivedBlocks(archive).put(EncodedBlock.of(names.child(head, 1)), TIMEOUT);
+            marks.add(ArchiveKeys.stagedMark(block.hash(), block.digest()));
+            source.put(marks.getLast(), new byte[0], TIMEOUT);
+        }
+        ObjectStore ending = watched(source, call -> {
+            for (String mark : call.equals("download " + marks.getLast()) ? marks : List.<String>of()) {
+                source.delete(mark, TIMEOUT);
+            }
+        });
+
+        assertThat(backUp(ending).losses()).isZero();
+
+        assertThat(copy.keys()).doesNotContainAnyElementsOf(marks);
+    }
+
+    @Test
+    void aPageOfSealedEntriesThatAnEarlierBackupWroteIsCheckedToo() throws IOException {
+        serveBeyondTheChainsMemory();
+        serve(0);
+        serveBeyondTheChainsMemory();
+        backUp(source);
+        copy.flipBit(copy.listAll(LogPages.PREFIX, TIMEOUT).getFirst().key());
+        assertThatThrownBy(() -> new ArchivedLog(copy, chain).requirePagesFrom(0))
+                .hasMessageContaining("entry 0");
+
+        backUp(source);
+
+        assertThatCode(() -> new ArchivedLog(copy, chain).requirePagesFrom(0)).doesNotThrowAnyException();
     }
 
     @Test

@@ -62,7 +62,7 @@ public final class LogPages {
     }
 
     /**
-     * Gives a backup's copy these pages, or their spares. The copy may still restore to a history that has others, so those stay, and these
+     * Gives a backup's copy these pages, or their spares. The copy may still restore to a history that has others, so those and any unreadable ones stay, and these
      * get their generation in their keys.
      *
      * @return the keys of those others
@@ -75,18 +75,15 @@ public final class LogPages {
 
     private Optional<String> addPage(List<Settled> page, String suffix) throws IOException {
         String usual = key(page.getFirst().sequence()) + suffix;
-        Page found = get(usual);
-        if (found != null && !found.stamp().isOf(chain)) {
+        Optional<byte[]> content = ReadBack.attempt(archive, usual, TIMEOUT);
+        Page found = content.map(LogPages::decode).orElse(null);
+        if (found == null ? content.isPresent() : !found.stamp().isOf(chain)) {
             put(page, "-g%08x%s".formatted(stamp(page).generation(), suffix));
             return Optional.of(usual);
         } else if (found == null || !found.entries().equals(page)) {
             put(page, suffix);
         }
         return Optional.empty();
-    }
-
-    private @Nullable Page get(String key) throws IOException {
-        return decode(ReadBack.attempt(archive, key, TIMEOUT).orElse(new byte[0]));
     }
 
     private LogStamp stamp(List<Settled> page) {
@@ -96,7 +93,7 @@ public final class LogPages {
     /** The entries from that one to the end of its page; none if no sound page has it. */
     List<Settled> read(long sequence) throws IOException {
         for (StoredObject object : archive.listAll(prefix(sequence), TIMEOUT)) {
-            Page page = get(object.key());
+            Page page = decode(ReadBack.attempt(archive, object.key(), TIMEOUT).orElse(new byte[0]));
             if (page == null || !object.key().startsWith(key(page.first()))) {
                 LOG.warn("{} in the archive is damaged", object.key());
             } else if (!page.stamp().isOf(chain)) {
