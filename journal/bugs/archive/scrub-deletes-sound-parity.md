@@ -10,6 +10,8 @@ Parity came later, and its scrub deleted on the same verdict, before it had a re
 `ParityScrub` deletes even a damaged object only after every block that it may name has been read back and is in a sound stripe.
 
 Treating every unknown as an outage was rejected. A store may cut its answer when it meets damage in the middle of an object, and then sealing and the whole pass would wait for ever.
+The first version of this fix did just that for an unreadable abandoned tip. Sealing now goes on without it, and the scrub gives it parity once it can be read:
+`ArchiveUpkeepTest.anAbandonedTipThatCannotBeReadStopsNoSealingAndGetsItsParityLater`.
 
 **Cost.** A damaged block with no copy is read once more before it is called lost. A store that reports damage only as a 500 now fires `TipfleetArchiveRefusesObjects` in place of the alert for a loss.
 

@@ -9,6 +9,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.archive.UnreadableObjectException;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.run.CompactionFilter;
@@ -85,7 +86,11 @@ final class SegmentSource implements PartSource {
             bare.removeAll(protection.withParity(served.stream()
                     .filter(block -> !finalBlocks.contains(block))
                     .toList()));
-            protection.protect(bare, this::upload, files);
+            try {
+                protection.protect(bare, this::upload, files);
+            } catch (UnreadableObjectException e) {
+                // The rest have their parity, and the scrub goes on checking the abandoned tip that was passed over.
+            }
             blocks.archiveMembers(finalBlocks);
             archived = true;
         }

@@ -118,7 +118,7 @@ public final class ArchiveScrubber {
         }
         Part suspect = repairs.takeDue(duties.get());
         if (suspect != null) {
-            finish(() -> mender.check(suspect, catalog.get().shards()));
+            attempt(() -> mender.check(suspect, catalog.get().shards()));
             return TaskStep.WORKED;
         }
         if (checkSuspectBlock(now)) {
@@ -127,7 +127,7 @@ public final class ArchiveScrubber {
         for (Map.Entry<BlockInfo, Long> each : Map.copyOf(passedOver).entrySet()) {
             if (now - each.getValue() >= 0) {
                 passedOver.remove(each.getKey());
-                finish(() -> mender.check(each.getKey()));
+                finish(() -> mender.check(each.getKey()) + mender.checkParity(List.of(each.getKey())));
             }
         }
         if (now - nextLostBlockNanos >= 0 && mender.recheckLostBlock()) {
@@ -176,6 +176,15 @@ public final class ArchiveScrubber {
     /** A check that an outage or a full disk cuts short is the next one again, so that the pass leaves nothing out. */
     private long finish(Check check) throws IOException {
         try {
+            return attempt(check);
+        } catch (ArchiveAwayException | DiskFullException e) {
+            due.addFirst(check);
+            throw e;
+        }
+    }
+
+    private long attempt(Check check) throws IOException {
+        try {
             return check.run();
         } catch (UnreadableObjectException e) {
             mender.noteUnreadable(e);
@@ -185,9 +194,6 @@ public final class ArchiveScrubber {
             nextUndecidedNanos = timing.clock().getAsLong()
                     + PATIENCES_AFTER_DOUBT * timing.patience().toNanos();
             return 0;
-        } catch (ArchiveAwayException | DiskFullException e) {
-            due.addFirst(check);
-            throw e;
         }
     }
 
@@ -201,10 +207,10 @@ public final class ArchiveScrubber {
             return false;
         }
         if (block.height() <= catalog.get().topHeight()) {
-            finish(() -> mender.check(block));
+            attempt(() -> mender.check(block));
         } else {
             // It is no loss yet if this fails, since the block's segment is not sealed without it.
-            finish(() -> mender.mend(block) ? block.sizeBytes() : 0);
+            attempt(() -> mender.mend(block) ? block.sizeBytes() : 0);
         }
         suspectsCheckedNanos.put(block, now);
         nextSuspectBlockNanos = now + timing.patience().toNanos();

@@ -19,6 +19,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parts.ArchivedRuns;
 
 /** What the archive has lost of runs and catalogs is made again soon, and what it no longer needs goes. */
@@ -132,6 +133,25 @@ class ArchiveUpkeepTest {
         fleet.grow(10);
 
         assertThat(fleet.stores.get(ID).counters().lostBlocks).containsExactly(givenUp);
+    }
+
+    @Test
+    void anAbandonedTipThatCannotBeReadStopsNoSealingAndGetsItsParityLater() throws IOException {
+        BlockInfo givenUp = EncodedBlock.of(fleet.chain.getLast()).info();
+        fleet.rewindTo(23);
+        fleet.bucket.cutAnswers(ArchiveKeys.block(givenUp.hash(), givenUp.digest())::equals);
+        fleet.wipe(ID);
+        fleet.skippedTasks.clear();
+
+        fleet.grow(8);
+        assertThat(fleet.stores.get(ID).usage().sealedHeight())
+                .isEqualTo(fleet.chain.get(29).height());
+        fleet.bucket.cutAnswers(_ -> false);
+        fleet.grow(8);
+
+        assertThat(new ProtectedBlocks(fleet.archive).withoutParity(List.of(givenUp)))
+                .isEmpty();
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
     }
 
     private List<String> keys(String prefix) {

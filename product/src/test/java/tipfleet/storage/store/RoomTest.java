@@ -401,6 +401,22 @@ class RoomTest {
                 .allMatch(each -> historyBytes / each.run().partCount() < RunPolicy.DEFAULT.partBytes());
     }
 
+    @Test
+    void aBudgetThatIsSmallerThanOnePartStopsNoSealing() throws IOException {
+        try (BlockStore store = open((4 << 20) + 70_000, new RunPolicy(32, 0, 8, 1 << 30, 51, 16))) {
+            RandomBlocks many = new RandomBlocks(1, 8, 10_000);
+            Block block = many.block(0, Stores.ORIGIN, 100);
+            for (int i = 0; i < 32; i++, block = many.child(block, 100)) {
+                store.stage(EncodedBlock.of(block).info(), Eviction.ANY).close();
+                Stores.addAndSettle(store, block, false);
+            }
+            work(store);
+
+            assertThat(store.usage().oversizedRefusals()).isPositive();
+            KnownIssue.shows(() -> assertThat(store.usage().sealedHeight()).isEqualTo(31));
+        }
+    }
+
     private BlockStore open(long budget, RunPolicy policy) throws IOException {
         HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofDays(100), false);
         return Stores.open(

@@ -30,6 +30,7 @@ import tipfleet.storage.run.Gap;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
+import tipfleet.testing.KnownIssue;
 
 /** Stores that go back below their sealed height. {@link HistorySimulation} does the same under faults. */
 class StoreRewindTest {
@@ -238,6 +239,19 @@ class StoreRewindTest {
         fleet.grow(3);
 
         assertRight();
+    }
+
+    @Test
+    void anOperatorsDeepRewindLeavesFewerCountsToCutAgainThanItGaveUp() throws IOException {
+        start(1, Stores.FOLDING, 44);
+        fleet.skippedTasks.add("backfill");
+
+        fleet.rewindTo(30);
+        fleet.stuck.add(ID);
+        fleet.grow(1);
+
+        KnownIssue.shows(() ->
+                assertThat(fleet.stores.get(ID).upkeep().unindexedBlocks()).isLessThanOrEqualTo(13));
     }
 
     private void start(int replicas, RunPolicy policy, int blocks) throws IOException {
