@@ -16,4 +16,5 @@ The wait is cleared when the log accepts a post, not at its 202. The post holds 
 **A wrong guess.** We thought that a wait could always be prolonged safely. But a lagging tip waits for a provisional branch, whose last block can get `too_far_ahead` until the tip moves. The old timer broke that cycle by serving half.
 Posts are now exempt from the limit meanwhile. Exempting only that branch left 2 of 1,000 seeds stuck. The exemption was first a rule of edition 3, and the simulation then stuck at feature level 1. The limit is a logged parameter, so the leader lifts it at any level.
 
-A repeat of the newest block does not restart the pause, since publishers poll by posting. Each other block of the branch restarts it once, for a publisher that begins its burst again.
+**Repeats.** A publisher may repeat a block because its answer was lost, or to poll. Our first rule let no repeat hold a branch once it was read, and every unread post hold it. A model that tested it [broke both halves](bugs/publishing/repeats-split-or-hold-burst.md).
+Now every post holds the branch. A block's third 202 shows polling, after which repeats hold it for 5 s more at most.

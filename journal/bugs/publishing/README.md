@@ -65,3 +65,6 @@
 - [A repeated post got the wrong status](repeat-gets-wrong-status.md)
 - [A hung replica made the feed call abandoned blocks `tip`](hung-replica-calls-dead-block-tip.md)
 - [On a pipe that never rests, `publish` could hold or cut a fork](busy-pipe-holds-or-cuts-fork.md)
+- [A slow repeat split a burst, and overlapping repeats held one](repeats-split-or-hold-burst.md)
+- [The warning of a waiting fork was missed, or false](fork-warning-missed-or-false.md)
+- [Under a permit, posts sent ahead were slow, and then refused for good](deep-posts-ahead-are-refused.md)

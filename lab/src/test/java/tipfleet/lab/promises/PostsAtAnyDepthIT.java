@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,6 +94,24 @@ class PostsAtAnyDepthIT {
                 .isZero();
 
         assertThat(post("", deeper.getFirst())).isEqualTo("fork_too_deep");
+        try (Socket slow = new Socket(
+                InetAddress.getLoopbackAddress(), fleet.url(fleet.feed()).getPort())) {
+            String token = fleet.authorized(fleet.feed(), "/")
+                    .build()
+                    .headers()
+                    .firstValue("Authorization")
+                    .orElseThrow();
+            String start =
+                    "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nContent-Type: application/json\r\nContent-Length: 99999\r\nAuthorization: "
+                            + token + "\r\n\r\n{";
+            slow.getOutputStream().write(start.getBytes(StandardCharsets.UTF_8));
+            UpFleet.eventually(
+                    () -> {
+                        slow.getOutputStream().write(' ');
+                        return fleet.post("", branch.getLast().toString()).status();
+                    },
+                    status -> status == 429);
+        }
         assertThat(post("?head=false", branch.getFirst())).isEqualTo("staged");
         assertThat(post("", branch.getLast())).isEqualTo("accepted");
         awaitTip(branch.getLast());

@@ -4,11 +4,15 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
@@ -20,9 +24,18 @@ final class Arrivals {
     /** Longer than a body may pause, or the archive may take over a block. */
     private static final long GIVEN_UP = 30 * Timing.SECOND;
 
+    /** A block may be posted again once because its answer was lost. More often, it is being polled. */
+    private static final int POSTS_OF_A_BLOCK = 2;
+
+    /** While a block is polled, a repeat that begins this long after the pause holds no branch, or overlapping ones would for ever. */
+    private static final long LATEST_START = 5 * Timing.SECOND;
+
     /** One post. */
     final class Arrival implements AutoCloseable {
-        private volatile long movedNanos = clock.getAsLong();
+        private final long beganNanos = clock.getAsLong();
+        private volatile long movedNanos = beganNanos;
+        private volatile @Nullable ForkOffer offer;
+        private boolean overtaken;
         private volatile List<BlockHeader> line = List.of();
         private boolean judged;
 
@@ -40,6 +53,10 @@ final class Arrivals {
 
         void brings(List<BlockHeader> blocks) {
             line = blocks;
+        }
+
+        void offers(ForkOffer fork) {
+            offer = fork;
         }
 
         /** Whether an earlier post has yet to be judged, and so may be bringing this one's parent. */
@@ -60,7 +77,11 @@ final class Arrivals {
         boolean holdsBranch(Chain chain) {
             synchronized (Arrivals.this) {
                 List<BlockHeader> blocks = line;
-                if (judged || (!blocks.isEmpty() && chain.known(blocks.getLast().hash()) != null)) {
+                boolean mayBeRepeat =
+                        blocks.isEmpty() || chain.known(blocks.getLast().hash()) != null;
+                if (mayBeRepeat && polled && beganNanos - pauseEndNanos >= LATEST_START) {
+                    return false;
+                } else if (judged || overtaken) {
                     return judged;
                 }
                 // A post that was stuck when the branch went on elsewhere has been given up, unless it was sent ahead.
@@ -89,7 +110,9 @@ final class Arrivals {
     private final LongSupplier clock;
     private final List<Arrival> open = new ArrayList<>();
 
-    private @Nullable Hash accepted;
+    private final Map<Hash, Integer> answers = new HashMap<>();
+
+    private boolean polled;
     private long pauseEndNanos;
     private long postedNanos;
     private long repeatedNanos;
@@ -109,20 +132,43 @@ final class Arrivals {
     /** The log has accepted a post of the provisional branch, from any feed. */
     synchronized void branchPosted(boolean repeat) {
         postedNanos = clock.getAsLong();
-        repeatedNanos = repeat ? postedNanos : repeatedNanos;
+        if (repeat) {
+            repeatedNanos = postedNanos;
+        } else {
+            interrupted();
+        }
     }
 
-    /** The newest provisional block is getting a 202. Only its first starts the pause. */
-    synchronized void accepted(Hash provisional) {
-        if (!provisional.equals(accepted)) {
-            accepted = provisional;
+    /** Another feed has taken that block, so nobody waits for its posts here. */
+    synchronized void takenElsewhere(BlockHeader block) {
+        open.forEach(post -> post.overtaken |= post.line.equals(List.of(block)));
+    }
+
+    /** A post is getting its 202 while a branch is provisional. It starts the pause again, unless it only polls. */
+    synchronized void accepted(Hash block, boolean onBranch) {
+        if (answers.size() > Chain.MAX_DEAD_BLOCKS) {
+            answers.clear();
+        }
+        if (answers.merge(block, 1, Integer::sum) > POSTS_OF_A_BLOCK) {
+            polled = true;
+        } else if (onBranch) {
             pauseEndNanos = clock.getAsLong() + Timing.BRANCH_PAUSE;
         }
     }
 
-    /** After this feed's trouble, the next 202 counts as a first. */
+    /** After a new block or this feed's trouble, each 202 counts as a first. */
     synchronized void interrupted() {
-        accepted = null;
+        answers.clear();
+        polled = false;
+    }
+
+    /** A fork whose post hangs here. */
+    synchronized @Nullable ForkOffer stuckFork() {
+        return open.stream()
+                .filter(post -> !post.judged && clock.getAsLong() - post.movedNanos >= STUCK)
+                .flatMap(post -> Stream.ofNullable(post.offer))
+                .reduce((_, later) -> later)
+                .orElse(null);
     }
 
     synchronized long pauseLeftNanos() {

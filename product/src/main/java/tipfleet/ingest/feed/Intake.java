@@ -15,6 +15,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
@@ -85,10 +86,14 @@ final class Intake {
         arrival.brings(line.stream().map(posted -> posted.block().header()).toList());
         BlockInfo last = line.getLast().file().info();
         Chain seen = registrar.lastKnown();
+        boolean forks = offersFork(line.getFirst().file().info(), last, query.placement(), seen);
+        if (forks) {
+            arrival.offers(new ForkOffer(last, seen.headMovedAt()));
+        }
         try {
             return take(line, query, arrival);
         } catch (ApiException e) {
-            if (e.retryable() && offersFork(line.getFirst().file().info(), last, query.placement(), seen)) {
+            if (forks && e.retryable()) {
                 registrar.forkWaits(last, seen);
             }
             throw e;
@@ -141,6 +146,12 @@ final class Intake {
                 && blocks.getLast().standing() == Standing.UNSERVED
                 && (query.rewind() || rewinds.isExpected(known.getFirst(), placement, chain))) {
             return new Accepted(known, rewinds.accept(unserved, query, chain, arrival), false);
+        }
+        if (chain.rewindPermit() != null
+                && blocks.getFirst().standing() == Standing.UNSERVED
+                && !chain.canAttach(known.getFirst())
+                && arrival.followsAnother()) {
+            throw new ApiException(429, "feed_busy", "an earlier post may be bringing this block's parent; retry");
         }
         place(blocks, placement, chain);
         return new Accepted(known, null, chain.wasSpent(known.getLast().hash()));

@@ -72,7 +72,7 @@ final class PublishRoute implements ApiServer.Handler {
         boolean willRetry = true;
         try {
             Intake.Accepted accepted = accept(call, query, arrival);
-            arrival.judged();
+            registrar.postJudged(arrival);
             if (accepted.deep() == null && !copies.await(accepted.line())) {
                 throw PostRefusals.oneCopy();
             }

@@ -232,9 +232,16 @@ final class Registrar {
     }
 
     void postAccepted(BlockInfo block) {
-        if (block.hash().equals(chain.provisional())) {
-            arrivals.accepted(block.hash());
+        Chain seen = chain;
+        if (seen.provisional() != null) {
+            arrivals.accepted(block.hash(), seen.isOnProvisionalBranch(block));
         }
+    }
+
+    /** A deep block never enters the chain, so nothing else wakes the post that waits for it. */
+    void postJudged(Arrivals.Arrival arrival) {
+        arrival.judged();
+        locked(news::signalAll);
     }
 
     /** The publisher will try again, so its silence meanwhile does not end a branch. */
@@ -325,7 +332,11 @@ final class Registrar {
         publishers.clear();
         Spool.Unserved files = spool.unservedFiles();
         PostNews posts = new PostNews(
-                arrivals.pauseLeftNanos(), refused, System.nanoTime() - lastMessageNanos, offer, files.unconfirmed());
+                arrivals.pauseLeftNanos(),
+                refused,
+                System.nanoTime() - lastMessageNanos,
+                offer != null ? offer : arrivals.stuckFork(),
+                files.unconfirmed());
         refused = false;
         offer = isCurrent ? null : offer;
         return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(chain), reports, posts);
@@ -361,11 +372,15 @@ final class Registrar {
     }
 
     private void take(ToFeed.Judged judged) {
+        boolean own = pending.stream().anyMatch(registration -> registration.isAnsweredBy(judged));
         pending.stream()
                 .filter(registration -> registration.isAnsweredBy(judged))
                 .forEach(registration -> registration.outcome = judged);
         if (Intake.accepts(judged.verdict()) && chain.isOnProvisionalBranch(judged.block())) {
             arrivals.branchPosted(judged.verdict() == Verdict.KNOWN);
+            if (!own) {
+                arrivals.takenElsewhere(judged.block().header());
+            }
             // From this heartbeat on, the branch waits if this feed fails.
             tellLeader();
         }

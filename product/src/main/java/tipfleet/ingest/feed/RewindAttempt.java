@@ -82,6 +82,12 @@ final class RewindAttempt {
         DeepBlocks.Branch branch = blocks.trace(end, chain);
         BlockInfo base = branch.base();
         BlockInfo first = branch.blocks().getFirst();
+        // A block further up whose parent is unknown may only be ahead of the head.
+        if (base == null
+                ? first.height() <= chain.headBranch().getLast().height() + 1
+                : !chain.tipBranch().getLast().block().equals(base)) {
+            registrar.forkWaits(end, chain);
+        }
         if (!isReachable(base, chain)) {
             return new Checked(chain, first, terms, null, null);
         } else if (chain.tipBranch().getLast().block().equals(base)) {

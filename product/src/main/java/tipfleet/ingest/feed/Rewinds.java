@@ -17,6 +17,7 @@ import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindPermit;
@@ -106,9 +107,33 @@ final class Rewinds implements AutoCloseable {
             throw PostRefusals.of(Verdict.HEAD_MOVED, last, chain);
         }
         offer.set(null);
-        if (!given.staged() && !PostRules.namesAnotherHead(chain, given)) {
-            registrar.forkWaits(last, chain);
+        boolean forks = !given.staged()
+                && !PostRules.namesAnotherHead(chain, given)
+                && !chain.isHead(line.getFirst().info().parent());
+        if (forks) {
+            arrival.offers(new ForkOffer(last, chain.headMovedAt()));
         }
+        boolean waits = false;
+        try {
+            Receipt.Status status = take(line, query, deep, chain, arrival);
+            waits = status == Receipt.Status.STAGED;
+            return status;
+        } catch (ApiException e) {
+            // A check says for itself whether it has found a fork.
+            waits = e.retryable() && !e.code().equals("checking_branch");
+            throw e;
+        } finally {
+            if (forks && waits) {
+                registrar.forkWaits(last, chain);
+            }
+        }
+    }
+
+    private Receipt.Status take(
+            List<EncodedBlock> line, PostQuery query, DeepBlocks deep, Chain chain, Arrivals.Arrival arrival)
+            throws InterruptedException {
+        BlockInfo last = line.getLast().info();
+        PostTerms given = query.placement();
         try {
             boolean ends = endsBranch(last, query, deep, chain);
             StagedMark own = StagedMark.of(given.finality(), given.staged() && !query.rewind(), ends);

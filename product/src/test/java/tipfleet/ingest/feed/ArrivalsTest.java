@@ -9,6 +9,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.GrowingChain;
 
 class ArrivalsTest {
@@ -20,10 +21,11 @@ class ArrivalsTest {
     private final Arrivals arrivals = new Arrivals(() -> now);
 
     @Test
-    void aBranchIsHeldFromItsFirst202AndNotFromARepeat() {
-        arrivals.accepted(half.hash());
-        now += SECOND;
-        arrivals.accepted(half.hash());
+    void aBranchIsHeldFromItsFirstTwo202sAndNotFromMore() {
+        for (int posts = 0; posts < 3; posts++) {
+            now += SECOND;
+            arrivals.accepted(half.hash(), true);
+        }
         assertThat(arrivals.holdBranch(chain)).isTrue();
 
         now += SECOND / 2;
@@ -42,10 +44,36 @@ class ArrivalsTest {
     }
 
     @Test
-    void aRepeatHoldsNothingOnceItHasBeenRead() {
+    void aRepeatThatWaitsForTheDiskHoldsItUntilAnotherFeedTakesThatBlock() {
         arrivals.begin().brings(List.of(half.header()));
+        now += 60 * SECOND;
+        assertThat(arrivals.holdBranch(chain)).isTrue();
 
+        arrivals.takenElsewhere(half.header());
         assertThat(arrivals.holdBranch(chain)).isFalse();
+    }
+
+    @Test
+    void aSlowPostHoldsItButAStreamOfRepeatsDoesNot() {
+        for (int posts = 0; posts < 3; posts++) {
+            arrivals.accepted(half.hash(), true);
+        }
+        try (var _ = arrivals.begin()) {
+            now += 60 * SECOND;
+            arrivals.begin();
+            assertThat(arrivals.holdBranch(chain)).isTrue();
+        }
+        assertThat(arrivals.holdBranch(chain)).isFalse();
+    }
+
+    @Test
+    void aForkWhosePostHangsIsOffered() {
+        ForkOffer fork = new ForkOffer(half, 1);
+        arrivals.begin().offers(fork);
+        assertThat(arrivals.stuckFork()).isNull();
+
+        now += 5 * SECOND;
+        assertThat(arrivals.stuckFork()).isEqualTo(fork);
     }
 
     @Test
