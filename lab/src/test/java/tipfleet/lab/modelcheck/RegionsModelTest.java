@@ -8,9 +8,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.lab.modelcheck.RegionsModel.Claim;
 import tipfleet.lab.modelcheck.RegionsModel.Flaw;
 import tipfleet.lab.modelcheck.RegionsModel.Moves;
+import tipfleet.testing.KnownIssue;
 
 class RegionsModelTest {
-    /** The first two that fail are the limits in docs/zones.md. A rewind that ends higher takes six blocks. */
+    /** A rewind that ends higher takes six blocks. */
     @ParameterizedTest
     @CsvSource({
         "FORKS, NO_EARLIER_TURN, 5, 5, true",
@@ -18,12 +19,20 @@ class RegionsModelTest {
         "STEPS_BACK, NOT_BEFORE_IT_JOINED, 4, 5, true",
         "REWINDS_THAT_END_HIGHER, NO_EARLIER_TURN, 6, 4, true",
         "REWINDS_ABOVE_A_MARK, NO_EARLIER_TURN, 6, 4, true",
-        "RETURNS, NO_EARLIER_TURN, 5, 5, false",
-        "REWINDS, NOT_BEFORE_IT_JOINED, 5, 5, false",
         "FORKS, UNHEARD_FORK_IS_NEVER_ANSWERED, 5, 5, false"
     })
     void theRules(Moves moves, Claim claim, int blocks, int turns, boolean holds) {
         check(new RegionsModel.Setup(Flaw.NONE, moves, claim, blocks, turns), holds);
+    }
+
+    /** The limits in docs/zones.md. */
+    @ParameterizedTest
+    @CsvSource({"RETURNS, NO_EARLIER_TURN", "REWINDS, NOT_BEFORE_IT_JOINED"})
+    void aClientKeepsItsOrderThroughReturnsAndRewinds(Moves moves, Claim claim) {
+        StateExplorer.Result result =
+                StateExplorer.explore(new RegionsModel(new RegionsModel.Setup(Flaw.NONE, moves, claim, 5, 5)));
+
+        KnownIssue.shows(() -> assertThat(result.counterExample()).isEmpty());
     }
 
     @ParameterizedTest
