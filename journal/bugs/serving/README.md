@@ -33,6 +33,7 @@
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
 - [Histories and counts lacked NFTs, wrapping and creations](history-lacks-nft-transfers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
+- [Ledger-After can still give a rival or a dead branch](ledger-after-and-returns.md)
 - [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
 - [A search that was too long for its time was called retryable](long-search-times-out-at-every-try.md)
 - [A request's inner calls had deadlines of their own, and other clients' names](inner-calls-start-afresh.md)
@@ -56,6 +57,7 @@
 - [A block's receipts could not be had though no transaction of it was too large](one-block-result-too-large.md)
 - [One client with no credentials could take service from the rest](one-client-takes-service.md)
 - [Requests fail when most replicas are lost and return at once](overload-fails-requests.md)
+- [An overload outlasted its surge](overload-outlasts-its-surge.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)
