@@ -25,3 +25,14 @@ The backfill used to begin at the fleet's first block, since an import brought e
 but never across the start of an import, where some tip's history begins. The imported runs of `ASSETS` are never merged, so their starts are taken as those seams.
 
 **Cost.** The upgrade reads every block once. The runs of `COUNTS` stay, at the size that they had: catalogs only grow, and a run that went missing would look like an archive that was put back.
+
+## The standard mix
+
+`tipfleet bench --replicas 1 --rate 2000 --duration 15s --block-size 300KB --block-interval 200ms --search-steps 0` ran three times on each version, in turn, on four cores of a busy shared machine. Every answer was right.
+
+| Waits, in ms | p50 | p99 |
+| --- | --- | --- |
+| 0.7.0 | 3.07, 0.84, 1.29 | 27.90, 8.13, 8.45 |
+| With these fixes, and others of that day | 1.63, 2.00, 0.83 | 13.12, 12.48, 8.38 |
+
+The runs differ by more than the versions do. One replica makes no hop, so that cost is not measured, nor is the rate of one core.

@@ -18,6 +18,7 @@
 - [A backup of a lost history, put in the archive's place, gave wrong answers](lost-history-put-back.md)
 - [A mended block was refused for another minute](mended-block-stays-refused.md)
 - [Once history had outgrown the disks, merges fell behind for good](merges-fall-behind.md)
+- [This release's import stopped the counts of a fleet that still ran 0.7.0](new-import-stops-old-counts.md)
 - [An archive that was put back during a sealing never got that segment's blocks](put-back-during-sealing-loses-blocks.md)
 - [After a backup took the archive's place, nobody wrote the window's pages again](put-back-lacks-log-pages.md)
 - [An abandoned tip whose file had given way could not be found or read](released-tips-not-found.md)

@@ -18,4 +18,10 @@ record AssetsRoute(AssetsRead read) implements Route.Rest<Page<Address>> {
         RestObjects.page(
                 found, (asset, out) -> out.raw("{\"asset\":").hex(asset).raw("}"), json);
     }
+
+    /** Every page reads all of the tokens. */
+    @Override
+    public Answer askForLess(Bodies bodies) {
+        return bodies.tooSlow("page through /v1/transfers?account= instead");
+    }
 }

@@ -9,6 +9,7 @@ import tipfleet.serving.query.Absence;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.Lookup;
+import tipfleet.serving.query.OutOfTimeException;
 
 /**
  * The JSON that the REST routes and the stream send. Replicas must agree on every byte (P1), so members have a fixed
@@ -60,6 +61,10 @@ public final class Bodies {
 
     public ByteBuffer rejection(String code, String message) {
         return beginError(code, message).raw("}}").finish();
+    }
+
+    Answer tooSlow(String advice) {
+        return new Answer(Status.CONTENT_TOO_LARGE, rejection("too_slow", OutOfTimeException.MESSAGE + "; " + advice));
     }
 
     public ByteBuffer refusal(Refused refused) {

@@ -48,13 +48,7 @@ public sealed interface Route {
 
         /** The error for an {@link OutOfTimeException}. Null if a client cannot ask for less. */
         default @Nullable Answer askForLess(Bodies bodies) {
-            return read() instanceof PageRead<?>
-                    ? new Answer(
-                            Status.CONTENT_TOO_LARGE,
-                            bodies.rejection(
-                                    "too_slow",
-                                    OutOfTimeException.MESSAGE + "; ask for a lower limit, or fewer heights"))
-                    : null;
+            return read() instanceof PageRead<?> ? bodies.tooSlow("ask for a lower limit, or fewer heights") : null;
         }
     }
 

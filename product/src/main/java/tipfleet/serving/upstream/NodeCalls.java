@@ -44,7 +44,7 @@ final class NodeCalls {
     private static final Pattern LACKS_BLOCK =
             Pattern.compile("(?i)(header|block)\\b.{0,80}not (be )?found|unknown block|missing trie node");
 
-    private static final int REVERTED = 3;
+    static final int REVERTED = 3;
     private static final int INTERNAL_ERROR = -32603;
 
     /**

@@ -1,6 +1,7 @@
 package tipfleet.serving.upstream;
 
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -9,10 +10,11 @@ final class SmallValues {
     /** A value is in the first words. Some proxies pad it to 4 KiB. */
     private static final int LONGEST_HEX = "0x".length() + 2 * 1024;
 
-    /** How nodes say that the contract's own code has failed, once all but the letters are gone. */
+    /** How nodes begin to say that the contract's own code has failed, once all but the letters are gone. Any other error may be the node's. */
     private static final Pattern CONTRACT_FAILED =
-            Pattern.compile("(?i)revert|opcode|instruction|jump|outofgas|outofbounds|outofoffset"
-                    + "|stack(under|over|limit)|gasuintoverflow|writeprotection|staticcall|calldepth|EVMerror");
+            Pattern.compile("(?i)(EVMerror)?((execution)?revert|outofgas|invalid(FE)?(opcode|jump)|opcodenotfound"
+                    + "|bad(instruction|jump)|stack(underflow|overflow|limit)|returndataoutofbounds|outofoffset|notactivated"
+                    + "|(memory|memorylimit|invalidoperand)OOG|gasuintoverflow)");
 
     private SmallValues() {}
 
@@ -23,13 +25,13 @@ final class SmallValues {
             return hex == null ? null : hex.substring(0, Math.min(hex.length(), LONGEST_HEX));
         }
         JsonNode error = reply.path("error");
-        String words =
-                error.path("message").stringValue("") + error.path("data").stringValue("");
-        return error.path("code").intValue(0) == UpstreamNode.TOO_LARGE
-                        || CONTRACT_FAILED
+        String message = error.path("message").stringValue("");
+        boolean failed = error.path("code").intValue(0) == NodeCalls.REVERTED
+                || message.equals(UpstreamNode.TOO_LARGE_MESSAGE)
+                || Stream.of(message, error.path("data").stringValue(""))
+                        .anyMatch(words -> CONTRACT_FAILED
                                 .matcher(words.replaceAll("[^A-Za-z]", ""))
-                                .find()
-                ? "0x"
-                : null;
+                                .lookingAt());
+        return failed ? "0x" : null;
     }
 }

@@ -31,6 +31,9 @@ final class UpstreamNode implements AutoCloseable {
     private static final int LIMIT_EXCEEDED = -32005;
     static final int TOO_LARGE = -32003;
 
+    /** Only these words mark the error as our own. Nodes and providers use its code for other things. */
+    static final String TOO_LARGE_MESSAGE = "the node's result is over 2 MiB";
+
     /** Another program may come to answer at the same URL. */
     private static final Duration NAME_LASTS = Duration.ofSeconds(10);
 
@@ -76,7 +79,7 @@ final class UpstreamNode implements AutoCloseable {
             return new NodeReply(Optional.of(reply), true);
         } catch (AnswerTooLargeException e) {
             ObjectNode reply = JsonNodeFactory.instance.objectNode();
-            reply.putObject("error").put("code", TOO_LARGE).put("message", "the node's result is over 2 MiB");
+            reply.putObject("error").put("code", TOO_LARGE).put("message", TOO_LARGE_MESSAGE);
             return new NodeReply(Optional.of(reply), true);
         } catch (IOException e) {
             return failed(String.valueOf(e.getMessage()), true);

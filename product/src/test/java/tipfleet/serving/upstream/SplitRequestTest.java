@@ -151,14 +151,25 @@ class SplitRequestTest {
             strings = {"invalid opcode: INVALID", "EVM error InvalidJump", "out of gas", "stack underflow (0 <=> 1)"})
     void aTokenThatFailsHasReturnedNothing(String failure) throws InterruptedException {
         smallValues = true;
-        server.script = (method, _) -> {
-            if (method.equals("eth_call")) {
-                throw new RpcError(-32000, failure);
-            }
-            return RESULT;
-        };
+        failCalls(-32000, failure);
 
         assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).isEqualTo("0x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "daily request limit reached",
+                "see the instructions",
+                "index out of bounds",
+                "EVM error: database"
+            })
+    void aProvidersOwnErrorIsNoFailureOfTheToken(String error) throws InterruptedException {
+        smallValues = true;
+        failCalls(-32003, error);
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/error/message").asString(""))
+                .isEqualTo(error);
     }
 
     @ParameterizedTest
@@ -282,6 +293,15 @@ class SplitRequestTest {
                 .isFalse();
         assertThat(UpstreamMethods.mayWaitForNode("eth_gasPrice".getBytes(UTF_8)))
                 .isTrue();
+    }
+
+    private void failCalls(int code, String message) {
+        server.script = (method, _) -> {
+            if (method.equals("eth_call")) {
+                throw new RpcError(code, message);
+            }
+            return RESULT;
+        };
     }
 
     private JsonNode after(long millis, JsonNode result) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,11 +20,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.api.ListSnapshot;
+import tipfleet.serving.api.Sample;
+import tipfleet.serving.query.ChainView;
 import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.search.SlowReads;
 import tools.jackson.databind.JsonNode;
 
 /** No list reads more than its call is charged for, and none waits for the archive once for each row. */
@@ -83,6 +92,26 @@ class BoundedReadsTest {
     void rowsThatTakeTwoReadsEachAreReadSideBySide() throws IOException {
         grow(50, 1, 200);
         assertRoundTrips(HISTORY + "desc", 50, 2);
+    }
+
+    @Test
+    void aStreamReadsOldHeadersSideBySide() {
+        ListSnapshot snapshot = new ListSnapshot(List.of(Sample.longChain(1, 20)));
+        assertThat(snapshot.tryRetain()).isTrue();
+        Set<Thread> readers = ConcurrentHashMap.newKeySet();
+        snapshot.duringRead = () -> {
+            SlowReads.deadlineNanos();
+            readers.add(Thread.currentThread());
+        };
+
+        Stores.waiting(() -> assertThat(
+                                new ChainView(snapshot, Finality.NONE, 0, FeatureLevel.SUPPORTED).headersAbove(8, 128))
+                        .map(BlockHeader::height)
+                        .isSorted()
+                        .hasSize(20))
+                .run();
+
+        assertThat(readers).hasSize(20);
     }
 
     /** Looks at each block's nth read. A read that has no other beside it is a round trip of its own. */

@@ -16,6 +16,10 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.index.BlockEvents;
+import tipfleet.storage.index.Indexes;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
 class CountsTest {
@@ -37,9 +41,7 @@ class CountsTest {
     @Test
     void accountsThatShareAPointKeepTheirOwnCountsAndLists() throws IOException {
         Shards shards = Shards.ofFleet(fleet.fleet.toString());
-        List<Address> twins = LongStream.range(0, 3)
-                .mapToObj(word -> new Address(word, Shards.mix(shards.salt(), word), 0))
-                .toList();
+        List<Address> twins = twins(3);
         assertThat(twins.stream().map(shards::point).distinct()).hasSize(1);
         Random random = new Random(1);
         for (int block = 0; block < 20; block++) {
@@ -49,9 +51,45 @@ class CountsTest {
         assertThat(fleet.catalog().salt()).isEqualTo(shards.salt());
         try (Snapshot snapshot = pinTip()) {
             ListLedger model = new ListLedger(fleet.chain);
-            model.checksOfTotals(snapshot, twins)
+            model.checksOfTotals(snapshot, twins, FeatureLevel.SUPPORTED)
                     .forEach(check -> Stores.waiting(check).run());
             model.checks(snapshot, List.of(), twins, List.of(), random).forEach(Runnable::run);
+        }
+    }
+
+    @Test
+    void theLevelBeforeKeepsItsOwnCountsThroughMergesAndARewind() throws IOException {
+        fleet.raiseLevel(FeatureLevel.ONE);
+        fleet.grow(20);
+        assertThat(fleet.refusedTotals("replica-0")).isZero();
+
+        fleet.rewindTo(10);
+        fleet.grow(5);
+        fleet.rest();
+
+        assertThat(fleet.refusedTotals("replica-0")).isZero();
+        assertThat(fleet.catalog().runs(Indexes.TOTALS)).isEmpty();
+    }
+
+    @Test
+    void aCrowdAtOnePointIsCountedInPieces() throws IOException {
+        List<Address> crowd = twins(40_000);
+        for (int block = 0; block < 3; block++) {
+            StoreQueries.publish(
+                    fleet,
+                    PAYER,
+                    List.of(crowd.stream()
+                            .map(payee -> new Transfer(null, PAYER, payee, Amount.ZERO))
+                            .toList()));
+        }
+        pay(List.of());
+        pay(List.of());
+
+        assertThat(fleet.catalog().topHeight()).isEqualTo(2);
+        try (Snapshot snapshot = pinTip()) {
+            assertThat(List.of(crowd.getFirst(), crowd.get(20_000), crowd.getLast()))
+                    .map(each -> snapshot.historyLength(each, FeatureLevel.SUPPORTED))
+                    .containsOnly(3L);
         }
     }
 
@@ -66,6 +104,22 @@ class CountsTest {
             assertThat(fleet.catalog().topHeight()).isEqualTo(2);
             assertThat(snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED)).isEqualTo(4);
         }
+    }
+
+    @Test
+    void whatEveryHistoryNeedsOfABusyBlockIsASmallPartOfItsEvents() throws IOException {
+        EncodedBlock block = EncodedBlock.of(new TokenLedger().next(2_000));
+        BlockEvents events = new BlockEvents(
+                new BlockFile(block.info(), (position, into) -> block.bytes().get((int) position, into)), () -> {});
+
+        assertThat(events.derivedParties().sizeBytes()).isPositive().isLessThan(events.sizeBytes() / 8);
+    }
+
+    private List<Address> twins(int count) {
+        long salt = Shards.ofFleet(fleet.fleet.toString()).salt();
+        return LongStream.range(0, count)
+                .mapToObj(word -> new Address(word, Shards.mix(salt, word), 0))
+                .toList();
     }
 
     private Snapshot pinTip() {

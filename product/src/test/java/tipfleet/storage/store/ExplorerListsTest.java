@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.store.TokenLedger.ACCOUNTS;
 import static tipfleet.storage.store.TokenLedger.TOKENS;
 
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,6 +28,9 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.etherscan.Etherscan;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -121,8 +125,19 @@ class ExplorerListsTest {
         }
         assertThat(get("/v1/transfers?after=27&account=" + ACCOUNTS.getFirst()).get("items"))
                 .isNotEmpty();
+        var list = (Route.Query<?>) Etherscan.route(
+                HttpMethod.GET,
+                "/api?module=account&action=txlist&startblock=5&address=" + ACCOUNTS.getLast(),
+                Bytes.EMPTY);
+        assertThat(StoreQueries.read(
+                                fleet,
+                                ID,
+                                at -> list.answer(at.newView(), "", new Bodies())
+                                        .body())
+                        .get("result"))
+                .as("txlist, which needs no transfer")
+                .isNotEmpty();
         assertRpcLogs();
-
         assertThat(fleet.stores.get(ID).upkeep().unindexedBlocks()).isBetween(15L, 22L);
 
         // The first piece's replica may be any, so all but one leave their turns to it.

@@ -29,6 +29,7 @@ import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
@@ -64,6 +65,7 @@ class ImportedPastTest {
 
     private StoreFleet fleet;
     private int level = FeatureLevel.SUPPORTED;
+    private int recordedLevel = FeatureLevel.SUPPORTED;
 
     @AfterEach
     void close() {
@@ -191,6 +193,15 @@ class ImportedPastTest {
     }
 
     @Test
+    void aFleetThatStillReadsTheOldCountsTakesNoImport() throws IOException {
+        recordedLevel = FeatureLevel.ONE;
+        start(8, 1, 5);
+
+        assertThatThrownBy(() -> importBlocks(past.subList(85, past.size())))
+                .hasMessageContaining("upgrade has not finished");
+    }
+
+    @Test
     void pastsThatRelease070ImportedAreCountedAgainAndMergedApart() throws IOException {
         level = FeatureLevel.ONE;
         start(7, 1, 5);
@@ -294,8 +305,10 @@ class ImportedPastTest {
                 0, null, fleet.log.isEmpty() ? null : fleet.log.getLast(), LogHash.EMPTY.plus(fleet.log), List.of());
         List<BlockInfo> uploaded = Parallel.map(
                 window, 1, block -> new ArchivedBlocks(fleet.archive).put(EncodedBlock.of(block), Archives.TIMEOUT));
-        Bytes state = StateEncoding.encode(
-                ReplicatedState.Snapshot.of(FirstRecord.chain(settled, fleet.log, uploaded, 0, fleet.past), List.of()));
+        Bytes state = StateEncoding.encode(ReplicatedState.Snapshot.of(
+                FirstRecord.chain(settled, fleet.log, uploaded, 0, fleet.past)
+                        .apply(new ChainEvent.LevelRaised(recordedLevel)),
+                List.of()));
         Parallel.await(new ArchiveRecords(fleet.archive, Runnable::run)
                 .writeRecord(new Checkpoint(new LogPosition(1, 2, fleet.chain.size()), state)));
     }

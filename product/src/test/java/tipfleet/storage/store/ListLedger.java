@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
@@ -87,14 +86,14 @@ record ListLedger(List<Block> chain) {
     }
 
     /** Those of the indexes whose merges reduce many entries to few. */
-    List<Runnable> checksOfTotals(Snapshot snapshot, List<Address> addresses) {
+    List<Runnable> checksOfTotals(Snapshot snapshot, List<Address> addresses, int level) {
         List<Transaction> all =
                 newestFirst().stream().map(StoredTransaction::transaction).toList();
         Set<AssetIndex.Holding> holdings = new HashSet<>();
         all.forEach(each -> AssetIndex.forEach(TransferRules.of(each.withoutEthereum()), holdings::add));
         List<Runnable> checks = new ArrayList<>();
         for (Address address : addresses) {
-            checks.add(() -> assertThat(snapshot.historyLength(address, FeatureLevel.SUPPORTED))
+            checks.add(() -> assertThat(snapshot.historyLength(address, level))
                     .isEqualTo(all.stream()
                             .filter(each -> each.parties().contains(address))
                             .count()));

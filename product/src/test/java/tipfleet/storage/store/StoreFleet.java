@@ -483,7 +483,7 @@ final class StoreFleet implements AutoCloseable {
         try (Snapshot snapshot = stores.get(id).pin(chain.getLast().hash())) {
             return Stores.count(
                     new ListLedger(chain)
-                            .checksOfTotals(snapshot, names.addresses).stream()
+                            .checksOfTotals(snapshot, names.addresses, level).stream()
                                     .map(Stores::waiting)
                                     .toList(),
                     HistoryUnavailableException.class,
