@@ -18,6 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.coordinator.raft.Generation;
+import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
@@ -47,6 +50,7 @@ import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreSettings;
 import tipfleet.storage.store.Stores;
+import tipfleet.testing.KnownIssue;
 
 /** Backups of an archive that a small fleet is writing. */
 class ArchiveBackupTest extends BackedUpFleet {
@@ -155,9 +159,7 @@ class ArchiveBackupTest extends BackedUpFleet {
 
     @Test
     void aCopyThatHasLostItsRecordSaysWhereTheSpareBelongs() throws IOException {
-        backUp(source);
-        String key = RecoveryKeys.RECORDS.all(copy, TIMEOUT).getFirst();
-        copy.delete(key, TIMEOUT);
+        String key = backUpAndLoseTheCopysRecord();
 
         assertThatThrownBy(
                         () -> new ArchiveBackup(copy, new FakeObjectStore()).run(folder, Duration.ZERO, Duration.ZERO))
@@ -165,6 +167,26 @@ class ArchiveBackupTest extends BackedUpFleet {
 
         copy.put(key, copy.get(ArchiveKeys.SPARE_RECORD, TIMEOUT).orElseThrow(), TIMEOUT);
         assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(chain);
+    }
+
+    @Test
+    void aRestoreOfSuchACopyFindsTheSpare() throws IOException {
+        backUpAndLoseTheCopysRecord();
+
+        Listing found = new ArchiveRecords(Archives.over(copy), Runnable::run)
+                .list(new Generation(2, 1), LogPosition.START)
+                .join();
+
+        KnownIssue.shows(
+                () -> assertThat(found.record()).as("the record to restore").isNotNull());
+    }
+
+    /** Returns the key that the record had. */
+    private String backUpAndLoseTheCopysRecord() throws IOException {
+        backUp(source);
+        String key = RecoveryKeys.RECORDS.all(copy, TIMEOUT).getFirst();
+        copy.delete(key, TIMEOUT);
+        return key;
     }
 
     /** The copy would give it the chain's stamp, which a new replica takes for proof. */

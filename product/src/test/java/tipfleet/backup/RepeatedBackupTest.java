@@ -3,6 +3,7 @@ package tipfleet.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
 
@@ -46,6 +47,7 @@ import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogPages;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.testing.KnownIssue;
 
 /** Backups onto a good copy that are killed, overlap, or find it damaged. */
 class RepeatedBackupTest extends BackedUpFleet {
@@ -153,6 +155,20 @@ class RepeatedBackupTest extends BackedUpFleet {
 
         assertThat(tried).isTrue();
         assertThat(source.keys()).contains(ArchiveKeys.HOLD);
+    }
+
+    @Test
+    void anArchiveThatTakesNoWritesIsBackedUp() throws IOException {
+        backUp(source);
+        serve(3);
+        record();
+        source.setFull(true);
+
+        ArchiveAwayException refusal = catchThrowableOfType(ArchiveAwayException.class, () -> backUp(source));
+
+        Chain copied = ArchiveRecords.newestChain(copy);
+        KnownIssue.shows(() ->
+                assertThat(copied.tip()).as("the copy's tip, after %s", refusal).isEqualTo(chain.tip()));
     }
 
     @ParameterizedTest

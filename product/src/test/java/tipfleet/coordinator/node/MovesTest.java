@@ -86,6 +86,17 @@ class MovesTest {
     }
 
     @Test
+    void aMovedNodeThatStartsOnlyAfterARestoreFindsItsMove() throws IOException {
+        archived(register("lost")).store(MOVE);
+        archived(register("restored")).forgetUnknown();
+        MoveRegister late = register("late");
+
+        archived(late).learnIfStored(MOVE);
+
+        KnownIssue.shows(() -> assertThat(late.book().moves()).containsExactly(MOVE));
+    }
+
+    @Test
     void anOldHostDoesNotPutTheLostSitesMovesBack() throws Exception {
         MoveRegister known = register("node");
         known.learn(List.of(MOVE));

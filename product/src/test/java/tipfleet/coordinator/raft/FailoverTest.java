@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** All times here are simulated. */
 class FailoverTest {
@@ -62,15 +63,32 @@ class FailoverTest {
     @Test
     void aLeaderThatIsCutFromOneFollowerHandsOverToTheOtherAndStaysOut() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        SimulatedMachine cutOff = cluster.followers().getFirst();
         SimulatedMachine between = cluster.followers().getLast();
-        cluster.cut(cluster.leader(), cutOff);
-        cluster.cut(cutOff, cluster.leader());
+        cutTheFirstFollowerFromTheLeader(cluster);
 
         cluster.await("it leads", 5000, () -> between.client().leads());
         cluster.run(20_000);
 
         assertThat(cluster.history.termsLed).hasSize(2);
+    }
+
+    /** Until then, a gateway that reaches only the two followers can prove no tip. A silent leader is replaced within a second. */
+    @Test
+    void thatFollowerHearsOfCommitsAgainWithinASecond() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine cutOff = cutTheFirstFollowerFromTheLeader(cluster);
+        long before = cluster.history.newCommand();
+
+        long waitedMillis = cluster.await("it applies a commit", 10_000, () -> cutOff.client().state > before);
+
+        KnownIssue.shows(() -> assertThat(waitedMillis).isLessThan(1000));
+    }
+
+    private static SimulatedMachine cutTheFirstFollowerFromTheLeader(SimulatedCluster cluster) {
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        cluster.cut(cluster.leader(), cutOff);
+        cluster.cut(cutOff, cluster.leader());
+        return cutOff;
     }
 
     @Test

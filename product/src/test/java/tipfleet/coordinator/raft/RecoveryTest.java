@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.raft.MemberStatus.Role;
 import tipfleet.protocol.Terms;
+import tipfleet.testing.KnownIssue;
 
 /** Restarts and old disks. The cluster's history fails any run in which a later leader lacks an owed command. */
 class RecoveryTest {
@@ -402,6 +403,25 @@ class RecoveryTest {
         cluster.awaitProgress(5000 + FOUNDING_MILLIS);
     }
 
+    /** The first in turn reaches only the second, so it never founds. */
+    @Test
+    void norDoesItLengthenTheWaitForAnotherMembersTurn() {
+        SimulatedCluster cluster = SimulatedCluster.started(5, 1);
+        SimulatedMachine first = cluster.machines.getFirst();
+        for (SimulatedMachine other : cluster.machines.subList(2, 5)) {
+            cluster.cut(first, other);
+            cluster.cut(other, first);
+        }
+        cluster.machines.forEach(machine -> machine.syncNanos = millis(5000));
+        restartAll(cluster, disks(cluster));
+        cluster.run(1000);
+        cluster.machines.forEach(machine -> machine.syncNanos = millis(1));
+
+        long waitedMillis = cluster.awaitProgress(60_000);
+
+        KnownIssue.shows(() -> assertThat(waitedMillis).isLessThan(5000 + FOUNDING_MILLIS));
+    }
+
     @Test
     void aRestartWhileAnotherMembersDiskHangsNeedsNoOperator() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
@@ -418,17 +438,32 @@ class RecoveryTest {
     @Test
     void aRestartWhileAnotherMemberReachesOnlyTheLeaderNeedsNoOperator() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        SimulatedMachine restarted = cluster.followers().getLast();
-        SimulatedMachine cutOff = cluster.followers().getFirst();
-        cluster.cut(cutOff, restarted);
-        cluster.cut(restarted, cutOff);
-        cutOff.client().reach = new Reach(0, false);
+        cluster.followers().getFirst().client().reach = new Reach(0, false);
 
-        restart(restarted, restarted.disk);
+        SimulatedMachine restarted = restartTheLastFollowerCutFromTheFirst(cluster);
 
         cluster.await("it votes", 3000 + FOUNDING_MILLIS, restarted::votes);
         cluster.run(30_000);
         assertThat(cluster.archive.foundings()).isEqualTo(2);
+    }
+
+    @Test
+    void norDoesOneWhileThatMemberReachesReplicasToo() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+
+        SimulatedMachine restarted = restartTheLastFollowerCutFromTheFirst(cluster);
+        cluster.run(30_000);
+
+        KnownIssue.shows(() -> assertThat(restarted.votes()).as("it votes").isTrue());
+    }
+
+    private static SimulatedMachine restartTheLastFollowerCutFromTheFirst(SimulatedCluster cluster) {
+        SimulatedMachine restarted = cluster.followers().getLast();
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        cluster.cut(cutOff, restarted);
+        cluster.cut(restarted, cutOff);
+        restart(restarted, restarted.disk);
+        return restarted;
     }
 
     @Test

@@ -7,6 +7,7 @@ import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +142,28 @@ class RestoresTest {
         cluster.await(
                 "a new record", 2500, () -> cluster.archive.newestPosition().isAfter(copied));
         assertThat(cluster.archive.claimCalls).isGreaterThan(claims);
+    }
+
+    /** By that answer it tells the fleet's moves from the lost site's, which the copy has. */
+    @Test
+    void anEmptyNodeLearnsOfTheRestoreThoughTheArchiveIsFromBeforeIt() {
+        Runnable putArchiveBack = cluster.archive.backUp();
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        SimulatedMachine leader = cluster.leader();
+        SimulatedMachine emptied = cluster.followers().getLast();
+        assertThat(restored).contains(leader, emptied);
+        leader.client().quiet = true;
+        emptied.crash();
+        cluster.run(200);
+        emptied.disk = new byte[0];
+
+        putArchiveBack.run();
+        emptied.start();
+        CompletableFuture<List<Long>> told = emptied.member().fleetsRestores();
+        cluster.await("it has an answer", 5000, told::isDone);
+
+        KnownIssue.shows(
+                () -> assertThat(told).isCompletedWithValue(leader.member().restores()));
     }
 
     @Test
@@ -411,6 +434,20 @@ class RestoresTest {
     }
 
     @Test
+    void norDoesOneInAnArchiveThatLacksThoseClaims() {
+        Runnable putArchiveBack = cluster.archive.backUp();
+        found(66, 0);
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+
+        putArchiveBack.run();
+        old.forEach(SimulatedMachine::start);
+        cluster.run(16_000);
+
+        KnownIssue.shows(() -> assertThat(cluster.findLeader()).isPresent());
+    }
+
+    @Test
     void aLaterDiskErasesNoCommitOfAGenerationFoundedWithoutTheArchiveUnderADateThatIsBehind() {
         Overtaken history = foundWithoutTheArchiveBelowAnEarlierGeneration(false);
         cluster.archive.away = false;
@@ -534,6 +571,35 @@ class RestoresTest {
 
         assertProgressFrom(served);
         assertThat(a.member().restores()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFleetGoesOnBesideAClonesReplica(boolean madeByRestore) {
+        Clone clone = madeByRestore ? rehearseARestore() : cloneEveryDisk();
+        long served = cluster.leader().client().state;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+
+        offerFor8Seconds(clone.chain(), old);
+
+        KnownIssue.shows(() -> assertThat(old)
+                .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served)));
+    }
+
+    @Test
+    void aQuietFleetDoesNotAdoptTheTipsOfACloneOfItsDisks() {
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(500);
+        Clone clone = cloneEveryDisk();
+        long foreign = CheckingListener.number(clone.chain().chain());
+
+        c.disk = clone.disk();
+        old.forEach(SimulatedMachine::start);
+        cluster.run(8000);
+
+        KnownIssue.shows(() -> assertThat(List.of(a, b))
+                .noneMatch(machine -> cluster.history.contains(machine.client().state, foreign)));
     }
 
     /** The clone then has every tip of the fleet's, and only its restore tells it from a later state. */
@@ -898,15 +964,26 @@ class RestoresTest {
     @SuppressWarnings("ArrayRecordComponent")
     private record Clone(byte[] disk, ReplicaChain chain) {}
 
-    /** A clone is restored from its own copy of the archive and shut down, while the fleet runs on with no founding. */
     private Clone rehearseARestore() {
+        return runAClone(clones -> restore(clones, 0));
+    }
+
+    private Clone cloneEveryDisk() {
+        return runAClone(clones -> {
+            clones.forEach(machine -> machine.disk = old.get(clones.indexOf(machine)).disk);
+            clones.forEach(SimulatedMachine::start);
+        });
+    }
+
+    /** A clone is started on its own copy of the archive and shut down, while the fleet runs on with no founding. */
+    private Clone runAClone(Consumer<List<SimulatedMachine>> start) {
         cluster.allowOldDisks();
         cluster.history.hasRivals = true;
         cluster.history.owesNothing = true;
         List<SimulatedMachine> clones = old.stream().map(cluster::addTwinOf).toList();
         clones.forEach(machine -> machine.ownArchive().land(cluster.archive.newest()));
         cluster.drop = (from, to, message) -> old.contains(from) != old.contains(to);
-        restore(clones, 0);
+        start.accept(clones);
         cluster.await("the clone runs", 5000, () -> clones.stream().allMatch(SimulatedMachine::holdsALeadersLog));
         cluster.run(500);
         CheckingListener last = clones.stream()

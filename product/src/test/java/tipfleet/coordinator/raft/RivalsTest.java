@@ -3,6 +3,7 @@ package tipfleet.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** Generations that no founding has stopped. */
 class RivalsTest {
@@ -20,19 +22,11 @@ class RivalsTest {
 
     @Test
     void oldHostsThatFoundAGenerationAndVanishCostNoRecordedCommit() {
-        cluster.allowOldDisks();
-        cluster.history.hasRivals = true;
         List<SimulatedMachine> live = List.of(a, b, c);
-        List<SimulatedMachine> old = List.of(cluster.addTwinOf(b), cluster.addTwinOf(c));
-        old.getFirst().disk = b.disk;
-        old.getLast().disk = c.disk;
-        cluster.drop = (from, to, message) -> live.contains(from) != live.contains(to);
+        List<SimulatedMachine> old = copyTwoHostsBeyondACut();
         // As if the ledger were quiet, so that the live leader has nothing to record.
         live.forEach(machine -> machine.pause(millis(5000)));
-        old.forEach(SimulatedMachine::start);
-        cluster.awaitProgress(4000);
-        cluster.run(500);
-        old.forEach(SimulatedMachine::crash);
+        foundAndVanish(old);
         int rival = cluster.history.frontier().getKey();
         cluster.run(8000);
         assertThat(live).allMatch(machine -> machine.member().status().generationNumber() > rival);
@@ -40,6 +34,45 @@ class RivalsTest {
         live.forEach(SimulatedMachine::crash);
         live.forEach(SimulatedMachine::start);
         cluster.awaitProgress(5000);
+    }
+
+    /** A tip that is on every node's disk is served without waiting for its record. */
+    @Test
+    void norDoTheyCostOneThatEveryNodeHasWhileItsRecordIsLate() {
+        List<SimulatedMachine> live = List.of(a, b, c);
+        List<SimulatedMachine> old = copyTwoHostsBeyondACut();
+        cluster.archive.refusesRecords = true;
+        cluster.run(200);
+        long served = cluster.leader().client().state;
+        cluster.run(200);
+        assertThat(live).allMatch(machine -> cluster.history.contains(machine.client().state, served));
+
+        live.forEach(machine -> machine.pause(millis(5000)));
+        cluster.archive.refusesRecords = false;
+        foundAndVanish(old);
+        cluster.run(8000);
+
+        KnownIssue.shows(() -> assertThat(live)
+                .filteredOn(SimulatedMachine::votes)
+                .allMatch(machine -> cluster.history.contains(machine.client().state, served)));
+    }
+
+    private void foundAndVanish(List<SimulatedMachine> old) {
+        old.forEach(SimulatedMachine::start);
+        cluster.awaitProgress(4000);
+        cluster.run(500);
+        old.forEach(SimulatedMachine::crash);
+    }
+
+    /** The copies are off. */
+    private List<SimulatedMachine> copyTwoHostsBeyondACut() {
+        cluster.allowOldDisks();
+        cluster.history.hasRivals = true;
+        List<SimulatedMachine> old = List.of(cluster.addTwinOf(b), cluster.addTwinOf(c));
+        old.getFirst().disk = b.disk;
+        old.getLast().disk = c.disk;
+        cluster.drop = (from, to, message) -> old.contains(from) != old.contains(to);
+        return old;
     }
 
     @ParameterizedTest
@@ -123,6 +156,20 @@ class RivalsTest {
                 .anyMatch(machine -> machine.member().obstacle().orElseThrow().contains("stop one side"));
         far.forEach(SimulatedMachine::crash);
         cluster.awaitProgress(5000);
+    }
+
+    @Test
+    void withNoMoveOneSideGoesOnByItself() {
+        startATwinBeyondACutFrom(List.of(cluster.leader(), cluster.followers().getLast()));
+        cluster.run(10_000);
+
+        List<Boolean> led = new ArrayList<>();
+        for (int second = 0; second < 20; second++) {
+            cluster.run(1000);
+            led.add(cluster.findLeader().isPresent());
+        }
+
+        KnownIssue.shows(() -> assertThat(led).as("a leader, each second").containsOnly(true));
     }
 
     /** Returns once the near side has stored a record. No block reaches the far side. */

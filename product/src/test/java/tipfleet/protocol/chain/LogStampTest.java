@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tipfleet.testing.KnownIssue;
 
 class LogStampTest {
     /** A chain, and for each of its entries a number that no other history's entry has. */
@@ -97,6 +98,21 @@ class LogStampTest {
 
         assertThat(later.isOf(stale.chain)).isFalse();
         assertThat(later.isLostTo(stale.chain)).isFalse();
+    }
+
+    @Test
+    void aHistoryThatWasLostWithoutARestoreStaysLostAfter64Foundings() {
+        History shared = History.FIRST.grow(5, random);
+        LogStamp lost = LogStamp.of(shared.grow(5, random).chain, 10);
+        History fleet = shared.inGeneration(2).grow(5, random);
+        assertThat(lost.isOf(fleet.chain)).isFalse();
+
+        for (int founding = 1; founding <= 64; founding++) {
+            fleet = fleet.inGeneration(2 + founding);
+        }
+
+        boolean taken = lost.isOf(fleet.chain);
+        KnownIssue.shows(() -> assertThat(taken).as("takes other entries").isFalse());
     }
 
     @Test

@@ -48,6 +48,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.RosterUpdate;
 import tipfleet.protocol.roster.Site;
+import tipfleet.testing.KnownIssue;
 
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
@@ -139,6 +140,23 @@ class CoordinatorTest implements Effects {
         fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest())));
 
         assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
+    /** Only then does another feed take it from the archive, and offer it to the replicas. */
+    @Test
+    void aBlockAtAFeedThatNoReplicaReachesIsCalledMissing() {
+        BlockInfo tip = serveNext();
+        Inbox<ToFeed> reachable = otherFeed();
+        publish();
+
+        for (long end = now + 10 * SECOND; now < end; ) {
+            fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest())));
+            beat(100 * MILLISECOND, IDLE, reachable);
+        }
+
+        assertThat(chain().tip().block()).isEqualTo(tip);
+        ToFeed.Missing told = reachable.last(ToFeed.Missing.class);
+        KnownIssue.shows(() -> assertThat(told).asString().contains(head.hash().toString()));
     }
 
     @Test
@@ -251,6 +269,18 @@ class CoordinatorTest implements Effects {
 
         assertThat(first.lastGrant().state()).isEqualTo(ReplicaState.BENCHED);
         assertThat(coordinator.livePeers().serving()).containsExactly("second");
+    }
+
+    /** Each operator has seen two replicas serve, so neither was asked for {@code --force}. */
+    @Test
+    void twoDrainsAtOnceLeaveOneOfTheLastTwoReplicasServing() {
+        assertThat(coordinator.livePeers().serving()).hasSize(2);
+
+        propose(TERM, new Command.Drain("first", true));
+        propose(TERM, new Command.Drain("second", true));
+        settle();
+
+        KnownIssue.shows(() -> assertThat(coordinator.livePeers().serving()).hasSize(1));
     }
 
     @Test

@@ -38,6 +38,7 @@ import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Resources;
+import tipfleet.testing.KnownIssue;
 
 /** What each issued folder may do at a server whose one route is for publishers. */
 class ClusterFolderTest {
@@ -157,9 +158,7 @@ class ClusterFolderTest {
         Path revoked = copy(WATCHING);
         Path old = copy(PUBLISHING);
         URI route = serve(running);
-        ClusterFolder backup = ClusterFolder.open(copyTree(folder.resolve("cluster"), folder.resolve("backup")));
-        cluster.revoke(WATCHING.name());
-        cluster.save();
+        ClusterFolder backup = backUpAndRevoke(WATCHING);
         copy(SERVER, running);
         await().atMost(PATIENCE).until(() -> withToken(revoked, "token", route) == 401);
 
@@ -178,6 +177,29 @@ class ClusterFolderTest {
         copy(SERVER, running);
         await().atMost(PATIENCE).until(() -> isShutOut(old, fresh, route));
         assertThat(withToken(fresh, "token", route)).isEqualTo(200);
+    }
+
+    @Test
+    void itHoldsAtANodeThatRestartsToo() throws Exception {
+        Path revoked = copy(PUBLISHING);
+        ClusterFolder backup = backUpAndRevoke(PUBLISHING);
+        Path running = copy(SERVER);
+        assertThat(withToken(revoked, "token", serve(running))).isEqualTo(401);
+
+        cluster = backup;
+        cluster.rotate();
+        cluster.save();
+        URI restarted = serve(copy(SERVER, running));
+
+        int status = withToken(revoked, "token", restarted);
+        KnownIssue.shows(() -> assertThat(status).isEqualTo(401));
+    }
+
+    private ClusterFolder backUpAndRevoke(CredentialHolder holder) throws Exception {
+        ClusterFolder backup = ClusterFolder.open(copyTree(folder.resolve("cluster"), folder.resolve("backup")));
+        cluster.revoke(holder.name());
+        cluster.save();
+        return backup;
     }
 
     /** An old folder no longer trusts the server, so its token is tried with the new authorities. */
