@@ -1,5 +1,6 @@
 package tipfleet.protocol.log;
 
+import tipfleet.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -92,7 +93,29 @@ class RewindTest extends PostedLog {
     }
 
     @Test
-    void aFrozenChainTakesNoPostAndNoChoice() {
+    void aReturnToExactlyTheOldTipIsFollowed() {
+List<BlockInfo> old = serveLine(30);
+apply(request(line(old.get(5), 25), named()));
+cross();
+
+Verdict verdict = apply(request(old.subList(6, 30), returning()));
+
+KnownIssue.shows(() -> assertThat(verdict).isEqualTo(Verdict.REGISTERED));
+}
+
+@Test
+void aLostLedgerOutlastsARecoveryFromTheChainAlone() {
+BlockInfo head = serveLine(3).getLast();
+post(head, PostTerms.leaving(head.hash()));
+assertThat(warns()).isTrue();
+
+state = new ReplicatedState(ReplicatedState.Snapshot.of(chain(), List.of()));
+
+KnownIssue.shows(() -> assertThat(warns()).isTrue());
+}
+
+@Test
+void aFrozenChainTakesNoPostAndNoChoice() {
         List<BlockInfo> old = serveLine(30);
         BlockInfo head = blocks.childOf(old.getLast());
         post(head, PostTerms.HEAD);
