@@ -58,9 +58,9 @@ record PostRulesModel(
     private static final int MOVES = 4;
     private static final int FORK_WINDOW = 3;
 
-    static PostRulesModel initial(Flaw flaw) {
+    static PostRulesModel initial(Flaw flaw, int level) {
         ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
-        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        state.apply(new Command.RaiseLevel(0, level));
         return new PostRulesModel(
                 flaw, 0, state.snapshot(), List.of(), Block.G, List.of(Block.G), List.of(Block.G), Map.of(), "");
     }
@@ -190,10 +190,11 @@ record PostRulesModel(
         return state.snapshot();
     }
 
-    /** The replicas have room for one staged block. */
+    /** The replicas have room for one staged block, or below level 2 for all. */
     private Command command(Post post) {
-        int edition = flaw == Flaw.LACK_OF_ROOM_ENDS_A_BRANCH ? 2 : PostRules.EDITION;
-        return new Command.RegisterBlock(info(post.block()), post.terms(), 64, 1, edition, 0, null, false);
+        int edition = flaw == Flaw.LACK_OF_ROOM_ENDS_A_BRANCH ? 2 : PostRules.editionFor(log.chain());
+        long room = log.chain().level() < FeatureLevel.TWO ? Long.MAX_VALUE : 1;
+        return new Command.RegisterBlock(info(post.block()), post.terms(), 64, room, edition, 0, null, false);
     }
 
     private static BlockInfo info(Block block) {

@@ -110,7 +110,11 @@ enum PlantedBug {
                             + "host.after(host.scheduler.millis(1, 300),")),
     DISCARDING_ABANDONED_TIPS(
             "P5",
-            replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
+            replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()"),
+            replica(
+                    "ImportPlan",
+                    "chain.blocks().forEach(",
+                    "chain.blocks().stream().filter(entry -> wanted.fits(entry.block())).forEach(")),
     CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
     FOUNDER_IGNORES_THE_RECORD("P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
     FOUNDER_IGNORES_THE_REPLICAS(

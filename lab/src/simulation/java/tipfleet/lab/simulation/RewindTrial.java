@@ -27,7 +27,8 @@ import tipfleet.protocol.message.FromFeed;
 final class RewindTrial implements Trial {
     @Override
     public Optional<String> apply(long seed) {
-        return Violation.of(() -> new Run(new Scheduler(seed, false)).play());
+        return Violation.of(() ->
+                new Run(new Scheduler(seed, false)).play(seed % 3 == 0 ? FeatureLevel.ONE : FeatureLevel.SUPPORTED));
     }
 
     private static final class Run {
@@ -45,12 +46,11 @@ final class RewindTrial implements Trial {
             world.archive.dependable = scheduler.chance(0.6);
         }
 
-        void play() {
+        void play(int level) {
             raft.awaitLeader();
-            while (raft.chain().level() < FeatureLevel.SUPPORTED) {
+            while (raft.chain().level() < level) {
                 raft.realNodes()
-                        .forEach(node -> node.run(
-                                () -> node.submit(new Command.RaiseLevel(raft.state.term(), FeatureLevel.SUPPORTED))));
+                        .forEach(node -> node.run(() -> node.submit(new Command.RaiseLevel(raft.state.term(), level))));
                 scheduler.runFor(SECOND);
             }
             for (int block = 0; block < 32; block++) {

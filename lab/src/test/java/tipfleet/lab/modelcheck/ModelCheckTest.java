@@ -16,6 +16,7 @@ import tipfleet.lab.modelcheck.RecoverySetup.Faults;
 import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
 import tipfleet.lab.modelcheck.RecoverySetup.Order;
 import tipfleet.lab.modelcheck.RecoverySetup.Reads;
+import tipfleet.protocol.chain.FeatureLevel;
 
 /** Each rule holds in every state within its bounds, and fails without any one of its parts. It prints how it fails. */
 @Tag("long")
@@ -37,7 +38,12 @@ class ModelCheckTest {
     @ParameterizedTest
     @EnumSource
     void burstsAndReturnsUnderTheRealRules(PostRulesModel.Flaw flaw) {
-        check("post rules, " + flaw, flaw == PostRulesModel.Flaw.NONE, PostRulesModel.initial(flaw));
+        check("post rules, " + flaw, flaw == PostRulesModel.Flaw.NONE, PostRulesModel.initial(flaw, FeatureLevel.TWO));
+    }
+
+    @Test
+    void burstsAndReturnsDuringAnUpgrade() {
+        check("post rules at level 1", true, PostRulesModel.initial(PostRulesModel.Flaw.NONE, FeatureLevel.ONE));
     }
 
     @ParameterizedTest

@@ -67,6 +67,7 @@ class CoordinatorTest implements Effects {
 
     private long now = SECOND;
     private long term = TERM;
+    private int forkLevel = FeatureLevel.TWO;
     private long records;
     private boolean everyNodeSyncs = true;
     private BlockInfo head;
@@ -480,6 +481,18 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void duringAnUpgradeABurstEndsAfterItsPauseUnlessItsFeedFallsSilent() {
+        forkLevel = FeatureLevel.ONE;
+        BlockInfo rival = beginBurst();
+        beat(SECOND, IDLE, feed);
+        pass(20 * SECOND, first, second);
+
+        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+
+        endsAfter(1_500 * MILLISECOND, rival, feed);
+    }
+
+    @Test
     void soItDoesAfterTheLeaderHasHeardNobody() {
         BlockInfo rival = beginBurst();
 
@@ -761,7 +774,7 @@ class CoordinatorTest implements Effects {
     }
 
     private BlockInfo rivalOfTheTip() {
-        propose(term, new Command.RaiseLevel(term, FeatureLevel.TWO));
+        propose(term, new Command.RaiseLevel(term, forkLevel));
         settle();
         BlockInfo rival = ledger.childOf(serveNext());
         serveNext();

@@ -287,7 +287,7 @@ class PostHistoryTest extends PostedLog {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, PostRules.EDITION})
+    @ValueSource(ints = {0, 1, 2, PostRules.EDITION})
     void noLogThrowsAndUnderTodaysRulesAFinalizedBlockStays(int ofEdition) {
         edition = ofEdition;
         int tipsAfterAMark = 0;

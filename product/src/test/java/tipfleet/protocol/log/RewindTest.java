@@ -1,6 +1,5 @@
 package tipfleet.protocol.log;
 
-import tipfleet.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.testing.KnownIssue;
 
 class RewindTest extends PostedLog {
     private final List<Settled> settledLog = new ArrayList<>();
@@ -94,28 +94,28 @@ class RewindTest extends PostedLog {
 
     @Test
     void aReturnToExactlyTheOldTipIsFollowed() {
-List<BlockInfo> old = serveLine(30);
-apply(request(line(old.get(5), 25), named()));
-cross();
+        List<BlockInfo> old = serveLine(30);
+        apply(request(line(old.get(5), 25), named()));
+        cross();
 
-Verdict verdict = apply(request(old.subList(6, 30), returning()));
+        Verdict verdict = apply(request(old.subList(6, 30), returning()));
 
-KnownIssue.shows(() -> assertThat(verdict).isEqualTo(Verdict.REGISTERED));
-}
+        KnownIssue.shows(() -> assertThat(verdict).isEqualTo(Verdict.REGISTERED));
+    }
 
-@Test
-void aLostLedgerOutlastsARecoveryFromTheChainAlone() {
-BlockInfo head = serveLine(3).getLast();
-post(head, PostTerms.leaving(head.hash()));
-assertThat(warns()).isTrue();
+    @Test
+    void aLostLedgerOutlastsARecoveryFromTheChainAlone() {
+        BlockInfo head = serveLine(3).getLast();
+        post(head, PostTerms.leaving(head.hash()));
+        assertThat(warns()).isTrue();
 
-state = new ReplicatedState(ReplicatedState.Snapshot.of(chain(), List.of()));
+        state = new ReplicatedState(ReplicatedState.Snapshot.of(chain(), List.of()));
 
-KnownIssue.shows(() -> assertThat(warns()).isTrue());
-}
+        KnownIssue.shows(() -> assertThat(warns()).isTrue());
+    }
 
-@Test
-void aFrozenChainTakesNoPostAndNoChoice() {
+    @Test
+    void aFrozenChainTakesNoPostAndNoChoice() {
         List<BlockInfo> old = serveLine(30);
         BlockInfo head = blocks.childOf(old.getLast());
         post(head, PostTerms.HEAD);
