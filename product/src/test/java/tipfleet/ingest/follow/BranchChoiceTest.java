@@ -17,6 +17,7 @@ import tipfleet.ingest.follow.BranchVerdict.Wait;
 import tipfleet.ingest.follow.Sighting.Stance;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.testing.KnownIssue;
 
 /** The fleet's head is 16 on branch b, and a block comes every 12 s. The blocks of branch a are newer, unless said otherwise. */
 class BranchChoiceTest {
@@ -272,6 +273,22 @@ class BranchChoiceTest {
         sees(node, live, Stance.RETURNED, 4);
 
         assertThat(verdict(4).winners()).containsExactly(node);
+    }
+
+    @Test
+    void aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
+        standsOn(node, HEAD, 0);
+        mayReplaceWith(block('a', 16), 1);
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 2)).isFalse());
+    }
+
+    @Test
+    void afterARestartAForkThatDoesNotGrowIsFollowed() {
+        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 11), 136)).isTrue());
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** Each test offers more calls than the limit lets in. */
 class HistoryLimitTest {
@@ -35,6 +36,15 @@ class HistoryLimitTest {
 
         assertThat(took.getCount()).isEqualTo(500);
         assertThat(took.getMax()).isEqualTo(640 * MILLISECOND);
+    }
+
+    @Test
+    void verySlowMachineEndsCallsBeforeClientsAskAgain() {
+        run(2, 50, 60 * MILLISECOND);
+
+        LongSummaryStatistics took = run(10, 50, 60 * MILLISECOND);
+
+        KnownIssue.shows(() -> assertThat(took.getMax()).isLessThan(250 * MILLISECOND));
     }
 
     @Test

@@ -45,6 +45,7 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.search.PeerSearch;
 import tipfleet.storage.search.SlowReads;
+import tipfleet.testing.KnownIssue;
 
 /** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
 class PutBackTest {
@@ -479,6 +480,17 @@ class PutBackTest {
         fleet.rest();
 
         assertNoOtherContentIsBelieved(corrected);
+    }
+
+    @Test
+    void aRunningReplicaReadsNoRunOfALostHistoryBeforeTheRepair() throws IOException {
+        putBack(upgradeAfterCorrectionUnderOneName());
+        fleet.stop("replica-1");
+        fleet.stop(ID);
+        Folders.delete(StoreFolder.in(fleet.data(ID)).runs());
+        fleet.start(ID);
+
+        KnownIssue.shows(() -> assertNoOtherContentIsBelieved(firstThatTheArchiveLacks()));
     }
 
     /** The upgrade step for a fleet that release 0.5.0 has restored. */
