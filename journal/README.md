@@ -11,6 +11,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 
 | Entry | Outcome |
 | --- | --- |
+| [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ends a fork early. No fault and no lack of room does. |
+| [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
 | [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
@@ -53,6 +55,9 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 
 | Entry | Outcome |
 | --- | --- |
+| [Deletions](deletions.md) | Each deletion and overwrite, with what proves it safe. A check may end as unknown. |
+| [The import's manifest](import-manifest.md) | An import claims its archive first, and binds its input, with no conditional write. |
+| [Counting again](counting-again.md) | A new index counts every kind of transfer, and keeps addresses with one point apart. |
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
 | [Parity in the archive](archive-parity.md) | One XOR object for each segment, and a spare for what has none, make any one object dispensable for 3% more room. |
 | [Stores that are versioned, distant or busy](real-stores.md) | No routine listing may run out of live keys. Small blocks are read back side by side, and a refusal is not damage. |
@@ -81,6 +86,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 
 | Entry | Outcome |
 | --- | --- |
+| [Lag on links](lag-on-links.md) | Windows and pings follow the lag that a gateway sees. That shortens an overload, and does not always end it. |
 | [The query port](query-port.md) | One queue for each connection keeps answers in order, and none uses a decision older than its request. Its lease check is **replaced** by [polls](polls.md). |
 | [Serving on one core](one-core-serving.md) | Direct JSON, a cache of pages and a tamed compiler took a request from 54 to 28 µs. |
 | [A request on one core](a-request-on-one-core.md) | Prefetching a batch's look-ups took a quarter off them. The kernel is half of a direct request, and huge answers still delay small ones. |
