@@ -8,4 +8,4 @@ Listed by a model that read the journal, as what [an earlier fix](pinned-call-er
 
 **Rejected.** One batch of the probe and the call would reach one node, but some providers take no batches, and some split them.
 
-**Test.** `SplitRequestTest.behindABalancerALaggingNodesErrorIsNotPassedOn`.
+**Tests.** In `SplitRequestTest`, `behindABalancerALaggingNodesErrorIsNotPassedOn`, and `norIsOneInUnfamiliarWords`, which is expected to fail.

@@ -3,6 +3,7 @@ package tipfleet.serving.upstream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tipfleet.serving.api.Sample.A9;
 
 import java.io.IOException;
@@ -28,6 +29,7 @@ import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.Request;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -122,6 +124,20 @@ class SplitRequestTest {
             assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue())
                     .isEqualTo(message);
         }
+    }
+
+    @Test
+    void norIsOneInUnfamiliarWords() {
+        server.script = (method, _) -> {
+            if (method.equals("eth_call")) {
+                throw new RpcError(-32000, "that hash has not been imported yet");
+            }
+            return RESULT;
+        };
+
+        Throwable refusal = catchThrowableOfType(RefusalException.class, () -> answer(1, "eth_call", "{}"));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNotNull());
     }
 
     @Test
