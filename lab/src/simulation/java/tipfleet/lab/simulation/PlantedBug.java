@@ -114,7 +114,7 @@ enum PlantedBug {
             replica(
                     "ImportPlan",
                     "chain.blocks().forEach(",
-                    "chain.blocks().stream().filter(entry -> wanted.fits(entry.block())).forEach(")),
+                    "Stream.concat(headBranch.stream(), chain.tipBranch().stream()).forEach(")),
     CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
     FOUNDER_IGNORES_THE_RECORD("P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
     FOUNDER_IGNORES_THE_REPLICAS(

@@ -139,11 +139,12 @@ public record ImportPlan(
 
     private static void selectTree(Chain chain, Selection wanted, Limits limits, boolean mayFetch) {
         List<Registered> headBranch = chain.headBranch();
-        // Whatever has been reported as held on the head's branch stays.
-        headBranch.forEach(entry -> wanted.keepIfStored(entry.block()));
+        // Whatever has been reported as held stays. So does a lost fork, which may be its posts' second copy.
+        // It counts against the limits, so less is imported ahead.
+        chain.blocks().forEach(entry -> wanted.keepIfStored(entry.block()));
         List<Registered> served =
                 chain.blocks().stream().filter(Registered::served).toList();
-        served.forEach(entry -> wanted.keepIfStored(entry.block()));
+
         if (mayFetch) {
             chain.tipBranch().forEach(entry -> wanted.add(entry.block()));
             long tipOrder = chain.tipOrder();
@@ -168,8 +169,6 @@ public record ImportPlan(
                 wanted.add(entry.block());
             }
         }
-        // The ledger may return to an abandoned branch, so the same holds for its blocks.
-        chain.blocks().forEach(entry -> wanted.keepIfStored(entry.block()));
     }
 
     /** New blocks are pushed to a replica that is behind too. If it dropped them, it would have to outrun the ledger. */
