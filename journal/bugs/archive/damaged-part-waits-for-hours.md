@@ -12,3 +12,5 @@ Telling all peers was rejected: it needs a message to every replica, or a listin
 **Cost.** One small write for each segment's worth of a rebuild, from feature level 2. Two replicas that begin at the same moment both finish.
 
 **Test.** `ArchiveUpkeepTest.aPartThatAQueryMissesIsMendedWithinTwoMinutesWhateverTheReplicasTurn`.
+
+A repair that failed, say because the part's headers were still missing, was then forgotten until the next query or pass. It is now repeated at ever longer gaps: `aRepairThatFailsIsTriedAgainWithNoOtherQuery`.

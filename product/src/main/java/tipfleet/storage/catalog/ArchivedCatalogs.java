@@ -98,9 +98,20 @@ public final class ArchivedCatalogs {
         return join(readEach());
     }
 
-    /** The catalogs that {@link #read} joins, best first. */
+    /** The catalogs that {@link #read} joins, best first. It throws if one cannot be read and may be whole, since that one may say the most. */
     public List<Catalog> readEach() throws IOException {
-        return look(Map.of()).requireReadable().archived();
+        Look look = look(Map.of()).requireReadable();
+        for (StoredObject listed : look.listed()) {
+            if (!look.sound().containsKey(listed.key()) && !isDamaged(listed.key())) {
+                throw new ArchiveAwayException(listed.key() + " in the archive cannot be read just now");
+            }
+        }
+        return look.archived();
+    }
+
+    /** Like {@link #read}, for a store, which makes good whatever the readable ones lack. */
+    public Catalog readLeniently() throws IOException {
+        return join(look(Map.of()).requireReadable().archived());
     }
 
     /** One catalog in the archive, and the entries of the settled log that it accounts for. */
@@ -313,6 +324,7 @@ public final class ArchivedCatalogs {
      * @param unreadable none can be read, and none is known that could mend them. A store then seals afresh, as if there were none
      */
     private record Look(
+            List<StoredObject> listed,
             Map<String, Catalog> sound,
             List<Catalog> archived,
             @Nullable Shortfall shortfall,
@@ -367,7 +379,7 @@ public final class ArchivedCatalogs {
                         .findFirst()
                         .orElse(0));
         note(found);
-        return new Look(sound, archived, found, sound.isEmpty() && !listed.isEmpty() && known.top() == null);
+        return new Look(listed, sound, archived, found, sound.isEmpty() && !listed.isEmpty() && known.top() == null);
     }
 
     private synchronized void note(@Nullable Shortfall found) {

@@ -84,7 +84,7 @@ public final class ArchiveCollector {
         if (noted != null && now - notedNanos < timing.grace().toNanos()) {
             return TaskStep.IDLE;
         }
-        Catalog present = catalogs.read();
+        Catalog present = catalogs.readLeniently();
         if (catalogs.shortfall() != null) {
             return TaskStep.WORKED;
         }

@@ -119,6 +119,7 @@ public final class ArchiveScrubber {
         Part suspect = repairs.takeDue(duties.get());
         if (suspect != null) {
             attempt(() -> mender.check(suspect, catalog.get().shards()));
+            repairs.checked(suspect);
             return TaskStep.WORKED;
         }
         if (checkSuspectBlock(now)) {

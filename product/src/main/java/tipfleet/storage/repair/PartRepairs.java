@@ -25,8 +25,8 @@ public final class PartRepairs {
     /** Several times what a replica takes to cut one segment's worth, after which it renews its claim. */
     private static final int PATIENCES_PER_CLAIM = 12;
 
-    /** When to look again, and what another replica's claim said at the last look. */
-    private record Wait(long dueNanos, Optional<Bytes> claim) {}
+    /** When the part was first suspected, when to look again, and what another replica's claim said at the last look. */
+    private record Wait(long sinceNanos, long dueNanos, Optional<Bytes> claim) {}
 
     private final ObjectStore archive;
     private final ArchivedRuns archived;
@@ -54,7 +54,7 @@ public final class PartRepairs {
         }
     }
 
-    /** The next part that this replica should check now, if there is one. */
+    /** The next part that this replica should check now, if there is one. Until it is {@link #checked}, it comes again at ever longer gaps. */
     @Nullable
     Part takeDue(Duties duties) throws IOException {
         long now = timing.clock().getAsLong();
@@ -64,23 +64,29 @@ public final class PartRepairs {
             waiting.putIfAbsent(
                     part,
                     new Wait(
+                            now,
                             now + patience + PATIENCES_FOR_ALL_TURNS * patience * turn / duties.fleetSize(),
                             Optional.empty()));
         }
         for (Map.Entry<Part, Wait> each : waiting.entrySet()) {
             if (now - each.getValue().dueNanos() >= 0) {
                 Part part = each.getKey();
+                long since = each.getValue().sinceNanos();
                 Optional<Bytes> claim = new RebuildClaim(archive, part).read();
                 if (claim.isEmpty() || claim.equals(each.getValue().claim())) {
-                    waiting.remove(part);
-                    lacking.remove(part);
+                    each.setValue(new Wait(since, now + 2 * (now - since), Optional.empty()));
                     return part;
                 }
                 lacking.add(part);
-                each.setValue(new Wait(now + PATIENCES_PER_CLAIM * patience, claim));
+                each.setValue(new Wait(since, now + PATIENCES_PER_CLAIM * patience, claim));
             }
         }
         return null;
+    }
+
+    void checked(Part part) {
+        waiting.remove(part);
+        lacking.remove(part);
     }
 
     /** One that is known to be bad. Any thread may ask. */

@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -152,6 +154,33 @@ class ArchiveUpkeepTest {
         assertThat(new ProtectedBlocks(fleet.archive).withoutParity(List.of(givenUp)))
                 .isEmpty();
         assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
+    }
+
+    @Test
+    void aRepairThatFailsIsTriedAgainWithNoOtherQuery() throws IOException {
+        fleet.skippedTasks.clear();
+        fleet.skippedTasks.add("refill");
+        // The scrub rests for longer than all this after a start.
+        fleet.wipe(ID);
+        fleet.round();
+        for (String key : keys(ArchivedRuns.PREFIX + "STATES-")) {
+            fleet.bucket.delete(key, Archives.TIMEOUT);
+        }
+        assertThat(fleet.refusals(ID)).isPositive();
+
+        for (int round = 0; round < 9; round++) {
+            fleet.bucket.setFull(round < 5);
+            fleet.round();
+        }
+
+        assertThat(fleet.stores.get(ID).counters().archiveMended.sum()).isPositive();
+    }
+
+    @Test
+    void aToolDoesNotTakeAnOlderCatalogForOneThatCannotBeRead() {
+        fleet.bucket.cutAnswers(keys("catalogs/").getFirst()::equals);
+
+        assertThatThrownBy(fleet::catalog).isInstanceOf(ArchiveAwayException.class);
     }
 
     private List<String> keys(String prefix) {
