@@ -40,7 +40,7 @@ No node deletes a file under `blocks/`.
 | A sealed block (`BlockCache`) | It was read back and given parity before it was sealed, and the archive's catalog does not fall short of it | [A missing imported past was no shortfall](bugs/history/put-back-loses-imported-past.md) |
 | A block of the window (`WindowRoom`), or a retired one (`RetiredBlocks`) | The archive's copy has just been read back, and has a spare or parity. Or this file is itself damaged | The same |
 | A staged block (`WindowRoom`) | Its pending copy has been read back | The same |
-| A block of a lost fork (`ImportPlan`, `WindowRoom`) | The chain says that it was never served | The same |
+| A block of a lost fork (`ImportPlan`, `WindowRoom`) | It was never served, and the chain has dropped it or its pending copy has been read back | It went while it could still be a post's second copy |
 | Blocks that a rewind gives up (`StoreRewind`, `ImportPlan`) | The feed read them back and gave them parity before the rewind committed | [Unsealed ones could be left with one copy](bugs/archive/given-up-blocks-have-one-copy.md) |
 | A block's file is overwritten (`BlockFiles`) | The new one is verified and synced, and takes its place by a rename | The same |
 | A part (`Retention`, `LocalRuns`) | It is a cache of the archive or the window. One that a shortfall concerns stays until it is uploaded | The same |

@@ -105,16 +105,19 @@ class RoomTest {
                     Set.of(), Set.of(), new LinkedHashSet<>(Set.of(lost)), new LinkedHashSet<>(Set.of(staged))));
 
             bucket.setAway(true);
-            overfill(store);
             assertThatThrownBy(() -> overfill(store)).isInstanceOf(DiskFullException.class);
-            assertThat(store.inventory().unsettled()).containsExactly(staged);
+            assertThat(store.inventory().unsettled()).containsExactlyInAnyOrder(lost, staged);
 
             bucket.setAway(false);
             overfill(store);
+            assertThat(store.inventory().unsettled()).containsExactly(staged);
+            overfill(store);
             ArchivedBlocks served = new ArchivedBlocks(bucket);
             assertThat(store.inventory().unsettled()).isEmpty();
-            assertThat(served.pending().isSound(staged, Archives.TIMEOUT)).isTrue();
-            assertThat(served.has(staged, Archives.TIMEOUT)).isFalse();
+            for (BlockInfo block : List.of(lost, staged)) {
+                assertThat(served.pending().isSound(block, Archives.TIMEOUT)).isTrue();
+                assertThat(served.has(block, Archives.TIMEOUT)).isFalse();
+            }
         }
     }
 
