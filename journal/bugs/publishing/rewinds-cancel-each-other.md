@@ -8,4 +8,4 @@ Found by a model that tested 0.7.0 on real processes. A follower with two nodes 
 
 **Cost.** A publisher must repeat the end after `checking_branch`, as the message always asked.
 
-**Test.** `CheckQueueTest`, and the last two of `FeedFailoverTest`.
+**Test.** `PostsAtAnyDepthIT.rivalEndsAreBothCheckedAndNeitherCommitsWithoutAPost`, `CheckQueueTest`, and the last two of `FeedFailoverTest`.

@@ -130,6 +130,40 @@ class PostsAtAnyDepthIT {
     }
 
     @Test
+    void rivalEndsAreBothCheckedAndNeitherCommitsWithoutAPost() throws Exception {
+        List<HandLedger.Block> branch = rivalOfNext(20, 3);
+        post("?rewind=true&head=false&after=" + tip.hash(), branch.getFirst());
+        Path archive = fleet.directory().resolve("archive");
+        Files.createDirectories(archive.resolve("rewinds"));
+        loseInArchive("rewinds");
+        String ending = "?rewind=true&current=true" + namingTheHead();
+
+        // The first check waits at a pipe that stands in for an empty mark.
+        Path mark;
+        try (Stream<Path> marks = Files.walk(archive.resolve("staged"))) {
+            mark = marks.filter(file -> Files.isRegularFile(file)
+                            && file.toString().contains(branch.getFirst().hash().substring(6)))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        Files.delete(mark);
+        assertThat(new ProcessBuilder("mkfifo", mark.toString()).start().waitFor())
+                .isZero();
+        for (var end : branch.subList(1, 3)) {
+            assertThat(fleet.post(ending, end.toString()).at("/error/code")).isEqualTo("checking_branch");
+        }
+        try (var _ = Files.newOutputStream(mark)) {
+            Files.delete(mark);
+        }
+
+        UpFleet.eventually(() -> files(archive, "rewinds"), plansAndSpares -> plansAndSpares.size() == 4);
+        assertThat(Http.send(fleet.authorized(fleet.feed(), "/v1/ledger")).at("/head/hash"))
+                .isEqualTo(tip.hash());
+        assertThat(post(ending, branch.getLast())).isEqualTo("accepted");
+        awaitTip(branch.getLast());
+    }
+
+    @Test
     void anEndThatOvertakesItsParentMayBeRepeated() throws Exception {
         List<HandLedger.Block> branch = rivalOfNext(20, 2);
         String ending = "?rewind=true&current=true" + namingTheHead();
