@@ -18,6 +18,11 @@ The archive may have no conditional writes, and any process may pause between a 
 The decision is one round of Paxos on one disk. An import writes its decision, and then lists the manifests. A newcomer writes its manifest, and later lists the decisions. Listings show every finished write, so one sees the other.
 A founding and a first import exclude each other in the same way.
 
+## A weak test
+
+The first seeded test froze, killed and woke imports at random. With the runs' own names and the decision both taken out, its eight seeds still passed: few processes ever woke at a call that could do harm.
+A second one now freezes an import at each such call, and lets another run before it wakes.
+
 ## What it costs
 
 An import that dies after its decision can be repeated, but not replaced, until an operator deletes the decision. For a first import that stretch is the writing of the pages, and below a fleet it is one catalog.

@@ -42,6 +42,9 @@
 - [After `export --chain` and `import`, no balance of an imported past could be read](export-hides-imported-balances.md)
 - [A tip got a past that its replicas could not answer from](past-marked-too-early.md)
 - [After an import, a cursor of an account's assets skipped tokens](assets-cursor-skips-after-import.md)
+- [From a folder, `export --chain` took time by the square of the history](export-chain-is-quadratic.md)
+- [An older import that overlapped an earlier one could not be repeated](overlapping-import-cannot-be-repeated.md)
+- [A backup lacked an import that had finished](backup-forgets-finished-import.md)
 - [A narrower repeat of an unfinished import gave wrong counts](narrower-repeat-of-an-import.md)
 - [A replica that had missed a rewind deleted the new branch's runs](cut-off-collector-deletes-new-branch.md)
 - [Merging one account's tokens exhausted the heap, at every start](assets-merge-exhausts-the-heap.md)

@@ -19,6 +19,8 @@ public final class ExportMarks {
     /** A bit for each account that has been listed. Two that share one cost at most a needless mark. */
     private final BitSet listed = new BitSet();
 
+    private long count;
+
     public ExportMarks(Chain chain) {
         long own = chain.tip() == null ? 0 : chain.tip().finality().stateFrom();
         firstStateFrom = chain.past() == null ? own : chain.past().stateFrom();
@@ -36,7 +38,8 @@ public final class ExportMarks {
      * Takes the blocks in order. A later state needs no mark if its one block reads like any other, which keeps the binary form and {@code
      * publish} open.
      */
-    public BlockJson.Exported mark(Block block, boolean isFirst) {
+    public BlockJson.Exported mark(Block block) {
+        boolean isFirst = count++ == 0;
         block.accounts().forEach(account -> listed.set(bit(account.address())));
         return later.stream()
                 .filter(state -> state.height() == block.height() && (hasStateInParts() || mayHaveEmptied(block)))

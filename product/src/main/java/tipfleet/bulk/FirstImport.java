@@ -172,7 +172,8 @@ public final class FirstImport {
         if (whole.past() != null && whole.past().equals(finished.past())) {
             JoinedInputs blocks = bulk.blocks();
             new ArchivedLog(archive, finished)
-                    .forEach(whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block()));
+                    .forEach(
+                            whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block(), _ -> false));
         }
         return whole.ownHash().equals(hashWithWindow(finished))
                 && Objects.equals(whole.past(), finished.past())

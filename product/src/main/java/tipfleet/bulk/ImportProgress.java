@@ -25,6 +25,7 @@ final class ImportProgress {
     }
 
     void begin(String name, LongAdder blocks, DoubleSupplier shareDone) {
+        detail.set("");
         stage = new Stage(name, System.nanoTime(), blocks, shareDone);
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
@@ -20,19 +21,20 @@ final class ImportTeam {
     private final ImportShare share;
     private final ImportProgress progress;
 
-    /** The last process with this share succeeded, so this one belongs to a new import. */
-    private final boolean followsSuccess;
+    /** The inputs of the last import that this share took part in, if it saw that succeed. This process then belongs to a new one. */
+    private final @Nullable Hash lastSuccess;
 
     private final List<Member> members = new ArrayList<>();
+
+    /** As of the last look. */
+    private List<ImportAttempt> attempts = List.of();
 
     /** Waits until every machine has loaded its inputs. */
     ImportTeam(ImportClaim claim, Hash ownInputs, ImportProgress progress) throws IOException {
         this.claim = claim;
         this.progress = progress;
         share = claim.attempt.share();
-        followsSuccess = claim.before.entrySet().stream()
-                .anyMatch(each ->
-                        each.getKey().share().equals(share) && each.getValue().hasReached(Stage.FINISHED));
+        lastSuccess = lastSuccess(claim);
 
         claim.update(own -> own.loaded(ownInputs, null));
         while (!findMembers()) {
@@ -61,7 +63,7 @@ final class ImportTeam {
     void meetAt(Stage stage) throws IOException {
         claim.update(own -> own.at(stage));
         Hash all = allInputs();
-        var _ = fromEach(machine -> Optional.of(present(machine))
+        var _ = fromEach(machine -> Optional.of(present(members.get(machine - 1)))
                 .filter(manifest -> manifest.hasReached(stage) && all.equals(manifest.allInputs())));
     }
 
@@ -72,6 +74,7 @@ final class ImportTeam {
 
     private <T> List<T> fromEach(Parallel.Call<Integer, Optional<T>> look) throws IOException {
         List<T> all = new ArrayList<>();
+        attempts = claim.confirm();
         while (all.size() < share.machines()) {
             Optional<T> found = look.with(all.size() + 1);
             if (found.isPresent()) {
@@ -79,6 +82,7 @@ final class ImportTeam {
             } else {
                 requireSameInputs();
                 waitFor(all.size() + 1);
+                attempts = claim.confirm();
             }
         }
         return all;
@@ -87,7 +91,9 @@ final class ImportTeam {
     private void requireSameInputs() throws IOException {
         for (Member member : members) {
             ImportShare other = member.attempt().share();
-            Hash now = present(other.number()).inputs();
+            Hash now = member.attempt().holdsItsShare(attempts)
+                    ? null
+                    : present(member).inputs();
             if (now != null && !now.equals(member.manifest().inputs())) {
                 throw new IOException("share " + other + " has begun again with other inputs; run this share again");
             }
@@ -95,10 +101,9 @@ final class ImportTeam {
     }
 
     /** That of the process which has that machine's share now. One that has finished may be in its next import already. */
-    private ImportManifest present(int machine) throws IOException {
-        ImportAttempt met = members.get(machine - 1).attempt();
-        ImportAttempt holder =
-                ImportAttempt.holder(claim.confirm(), met.share()).orElse(met);
+    private ImportManifest present(Member member) throws IOException {
+        ImportAttempt met = member.attempt();
+        ImportAttempt holder = ImportAttempt.holder(attempts, met.share()).orElse(met);
         ImportManifest manifest = claim.read(met);
         return holder.equals(met) || manifest.hasReached(Stage.FINISHED) ? manifest : claim.read(holder);
     }
@@ -109,7 +114,7 @@ final class ImportTeam {
      * that end.
      */
     private boolean findMembers() throws IOException {
-        List<ImportAttempt> attempts = claim.confirm();
+        attempts = claim.confirm();
         members.clear();
         while (members.size() < share.machines()) {
             Optional<ImportAttempt> holder = ImportAttempt.holder(attempts, share.ofMachine(members.size() + 1));
@@ -129,8 +134,19 @@ final class ImportTeam {
     }
 
     private boolean isOfLastImport(ImportAttempt other) {
-        return followsSuccess
-                && claim.before.getOrDefault(other, ImportManifest.NEW).hasReached(Stage.INDEXED);
+        ImportManifest before = claim.before.getOrDefault(other, ImportManifest.NEW);
+        return before.hasReached(Stage.INDEXED) && Objects.equals(before.allInputs(), lastSuccess);
+    }
+
+    private static @Nullable Hash lastSuccess(ImportClaim claim) throws IOException {
+        for (ImportAttempt earlier : claim.confirm().reversed()) {
+            ImportManifest manifest =
+                    earlier.share().equals(claim.attempt.share()) ? claim.read(earlier) : ImportManifest.NEW;
+            if (manifest.allInputs() != null) {
+                return manifest.hasReached(Stage.FINISHED) ? manifest.allInputs() : null;
+            }
+        }
+        return null;
     }
 
     private Hash allInputs() {

@@ -14,6 +14,7 @@ import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 
 /** The blocks of all inputs, in order of height. It throws at a gap, at a wrong parent, and where inputs overlap and differ. */
@@ -84,10 +85,10 @@ final class JoinedInputs {
         return digest;
     }
 
-    /** Reads on to that block's height, if it is still to come, and throws unless the inputs have the same content there. */
-    void requireContent(BlockInfo imported) throws IOException {
+    /** Reads on to that block's height, if it is still to come, and throws unless the inputs have the same content there, or theirs is excused. */
+    void requireContent(BlockInfo imported, Parallel.Call<BlockInfo, Boolean> excused) throws IOException {
         requireHash(imported.height(), imported.hash());
-        if (last != null && last.height() == imported.height() && !last.equals(imported)) {
+        if (last != null && last.height() == imported.height() && !last.equals(imported) && !excused.with(last)) {
             throw new SetupException(
                     "%s: an earlier import has published other content for block %d, which cannot be replaced"
                             .formatted(open.getFirst().place(last.height()), last.height()));

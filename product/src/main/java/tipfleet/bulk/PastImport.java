@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.protocol.chain.BlockInfo;
@@ -14,6 +14,7 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.StartingState;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
@@ -70,7 +71,7 @@ public final class PastImport {
         Catalog fleets = new ArchivedCatalogs(archive, chain).read();
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
-        check(chain, own, lowest);
+        check(chain, own, lowest, fleets.seams());
         ImportedPast past = extended(chain, own.height());
         if (past.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
@@ -151,7 +152,7 @@ public final class PastImport {
     }
 
     /** Throws unless the inputs join the fleet's lowest block, and have the fleet's blocks wherever both have a final one. */
-    private void check(Chain chain, BlockHeader own, long lowest) throws IOException {
+    private void check(Chain chain, BlockHeader own, long lowest, Set<Long> seams) throws IOException {
         JoinedInputs blocks = bulk.blocks();
         long first = blocks.height();
         if (first >= own.height()) {
@@ -177,16 +178,32 @@ public final class PastImport {
                         blocks.requireHash(
                                 entry.block().height() - 1, entry.block().parent());
                     }
-                    if (entry.sequence() < 0 && !carriesStateAbove(first, entry.block(), chain.past())) {
-                        blocks.requireContent(entry.block());
+                    if (entry.sequence() < 0) {
+                        blocks.requireContent(
+                                entry.block(),
+                                given -> given.height() > first
+                                        && lacksOnlyState(given, entry.block(), first, chain, seams));
                     }
                 });
     }
 
-    /** An older import has such a block without the starting state. */
-    private static boolean carriesStateAbove(long first, BlockInfo imported, @Nullable ImportedPast past) {
-        StartingState state = past == null ? null : past.stateAt(imported.height());
-        return state != null && first < state.height() && imported.height() <= state.lastHeight();
+    /** An earlier import's first blocks have a starting state, which an input from further down lacks. One with no mark must agree with it. */
+    private boolean lacksOnlyState(BlockInfo given, BlockInfo imported, long first, Chain chain, Set<Long> seams)
+            throws IOException {
+        long height = given.height();
+        if (chain.past() != null
+                && chain.past().states().stream()
+                        .anyMatch(state ->
+                                first < state.height() && state.height() <= height && height <= state.lastHeight())) {
+            return true;
+        }
+        Block changes = SeamAccounts.read(archive, given);
+        Block state = SeamAccounts.read(archive, imported);
+        return seams.contains(height)
+                && given.header().equals(imported.header())
+                && changes.transactions().equals(state.transactions())
+                && changes.ethereum().equals(state.ethereum())
+                && Set.copyOf(state.accounts()).containsAll(changes.accounts());
     }
 
     private void requireDistinctHashes(Chain chain, ImportedPast past, long lowest) throws IOException {

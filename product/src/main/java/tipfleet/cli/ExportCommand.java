@@ -82,11 +82,7 @@ final class ExportCommand implements Callable<Integer> {
         } else if (marks.hasStateInParts()) {
             requireJson("this ledger's starting state came in parts");
         }
-        boolean isFirst = true;
-        for (BlockExport.Wanted each : blocks.chain(hash)) {
-            print(marks.mark(blocks.block(each), isFirst), out);
-            isFirst = false;
-        }
+        blocks.chain(hash, each -> print(marks.mark(blocks.block(each)), out));
     }
 
     private void print(BlockJson.Exported exported, OutputStream out) throws IOException {

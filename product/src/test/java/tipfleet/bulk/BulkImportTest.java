@@ -187,6 +187,21 @@ class BulkImportTest extends ImportFixture {
     }
 
     @Test
+    void exportOfAChainListsNoFolderOfBlocks() throws IOException {
+        BlockInfo tip = run(archive, file("a", lines(0, 18)));
+        Chain chain = ArchiveRecords.newestChain(archive);
+
+        ImportProcess export = new ImportProcess(
+                archive,
+                "list\\w* blocks/",
+                0,
+                store -> BlockExport.from(null, store, chain).chain(tip.hash()));
+
+        assertThat(export.halted().hasEnded()).isTrue();
+        assertThat(export.error()).isEmpty();
+    }
+
+    @Test
     void exportPrintsNoBlockOfAnImportThatWasRefused() throws IOException {
         assertRefused("no input has", file("a", lines(0, 5)), file("b", lines(8, 10)));
         run(archive, file("a", lines(0, 5)));

@@ -135,13 +135,22 @@ class ImportFaultsTest extends ImportFixture {
     }
 
     @Test
-    void aMachineThatMissedTheEndFinishesAlone() throws IOException {
+    void aMachineThatMissedTheEndFinishesAlone() throws Exception {
         ImportProcess first = start(LONG, new ImportShare(1, 2), NEVER, 0);
         start(LONG, new ImportShare(2, 2), "delete staged/", 0).halted().kill();
         assertThat(first.error()).isEmpty();
 
         assertThat(start(LONG, new ImportShare(2, 2), NEVER, 0).error()).isEmpty();
         assertHolds(LONG);
+
+        // The next process with that share belongs to another import, even if it is killed once.
+        start(LONG, new ImportShare(2, 2), "put imports/1/contents/", 0)
+                .halted()
+                .kill();
+        ImportProcess next = start(LONG, new ImportShare(2, 2), NEVER, 0);
+        Thread.sleep(silence.multipliedBy(4));
+        assertThat(next.hasEnded()).isFalse();
+        next.kill();
     }
 
     @Test
@@ -194,6 +203,22 @@ class ImportFaultsTest extends ImportFixture {
         all.forEach((process, ledger) -> assertThat(process.error().isEmpty() ? ledger : imported)
                 .as("what an import has reported as imported")
                 .isEqualTo(imported));
+        assertHolds(imported);
+    }
+
+    /** Most of the above never wake at a call that could do harm. These do, after another import has had its turn. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anImportThatWakesAtADangerousCallHarmsNothing(int seed) throws IOException {
+        SplittableRandom dice = new SplittableRandom(seed);
+        String call = List.of("delete runs/", "put imports/1/decisions/", "put catalogs/", "put records/")
+                .get(seed % 4);
+        Ledger ledger = dice.nextBoolean() ? LONG : FAULTY;
+        ImportProcess paused = start(ledger, ImportShare.WHOLE, call, 0).halted();
+
+        Ledger imported = importAny(LEDGERS.indexOf(ledger) + 1 + dice.nextInt(2));
+
+        assertThat(paused.error().isEmpty() ? ledger : imported).isEqualTo(imported);
         assertHolds(imported);
     }
 

@@ -21,6 +21,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
@@ -37,6 +38,13 @@ class StartingStatesTest extends ImportFixture {
         Finality marks = chain.tip().finality();
         assertThat(LongStream.range(100, 110).filter(height -> !marks.hasWholeStateAt(height)))
                 .containsExactly(103L, 104L, 107L);
+        assertThat(new Finality(null, null, 0, marks.past()).wholeStateFrom()).isEqualTo(105);
+
+        BlockExport export = BlockExport.from(null, archive, chain);
+        for (int count = 1; count <= 10; count++) {
+            assertThat(Parallel.map(export.chain(blocks.get(count - 1).hash()), 1, export::block))
+                    .isEqualTo(blocks.subList(0, count));
+        }
 
         byte[] exported = export(chain);
         FakeObjectStore second = markedArchive();
@@ -79,9 +87,10 @@ class StartingStatesTest extends ImportFixture {
 
     private byte[] export(Chain chain) throws IOException {
         BlockExport export = BlockExport.from(null, archive, chain);
+        ExportMarks marks = new ExportMarks(chain);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         for (BlockExport.Wanted each : export.chain(chain.tip().block().hash())) {
-            BlockJson.write(new ExportMarks(chain).mark(export.block(each), out.size() == 0), out);
+            BlockJson.write(marks.mark(export.block(each)), out);
             out.write('\n');
         }
         return out.toByteArray();

@@ -78,7 +78,7 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
         ArchivedBlocks archived = new ArchivedBlocks(archive);
         List<T> found = new ArrayList<>();
         for (BlockInfo file : files) {
-            Optional<T> read = archived.versions(file.hash(), TIMEOUT).isEmpty()
+            Optional<T> read = archive.stat(archived.key(file), TIMEOUT).isEmpty()
                     ? Optional.empty()
                     : first(List.of(archived.source(file, TIMEOUT)), file, reader, failures);
             if (read.isEmpty()) {

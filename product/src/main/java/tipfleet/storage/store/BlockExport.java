@@ -20,6 +20,7 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.ArchivedRewinds;
 import tipfleet.storage.archive.ObjectStore;
@@ -121,34 +122,40 @@ public final class BlockExport {
         });
     }
 
-    /** The blocks from the ledger's first up to this one. It throws unless each has a copy. */
-    public List<Wanted> chain(Hash last) throws IOException {
-        List<Wanted> blocks = new ArrayList<>();
-        if (known.past() != null) {
-            if (log == null) {
-                throw new IOException("only the archive has the blocks that were imported");
-            }
-            log.forEach(
-                    known.past().firstSequence(),
-                    0,
-                    entry -> blocks.add(wanted(entry.block().hash(), entry)));
+    /** Visits the blocks from the ledger's first up to this one. It throws before that, unless each of the fleet's own has a copy. */
+    public void chain(Hash last, Parallel.Action<Wanted> visitor) throws IOException {
+        ArchivedLog whole = log;
+        if (whole == null && known.past() != null) {
+            throw new IOException("only the archive has the blocks that were imported");
         }
-        int place = blocks.stream().map(Wanted::hash).toList().indexOf(last);
-        return place >= 0
-                ? blocks.subList(0, place + 1)
-                : Stream.concat(blocks.stream(), ownChain(last).stream()).toList();
+        Descent descent = descend(last);
+        if (whole != null) {
+            forEachFinal(
+                    whole, known.past() == null ? 0 : known.past().firstSequence(), descent.endSequence(), visitor);
+        }
+        for (Wanted block : descent.above()) {
+            visitor.with(block);
+        }
     }
 
-    private List<Wanted> ownChain(Hash last) throws IOException {
+    /** The same, for a chain that fits in memory. */
+    public List<Wanted> chain(Hash last) throws IOException {
+        List<Wanted> blocks = new ArrayList<>();
+        chain(last, blocks::add);
+        return blocks;
+    }
+
+    /** A chain has the log's final blocks below that entry, and then these. */
+    private record Descent(long endSequence, List<Wanted> above) {}
+
+    private Descent descend(Hash last) throws IOException {
         Hash origin = origin();
         List<Wanted> above = new ArrayList<>();
         BlockHeader child = null;
         for (Hash next = last; child == null || !next.equals(origin); next = child.parent()) {
             Settled entry = entry(next);
-            List<Wanted> settled = entry == null || entry.abandoned() ? null : finalBlocksThrough(entry);
-            if (settled != null) {
-                settled.addAll(above.reversed());
-                return settled;
+            if (entry != null && !entry.abandoned() && hasFinalBlocksThrough(entry)) {
+                return new Descent(entry.sequence() + 1, above.reversed());
             }
             above.add(wanted(next, entry));
             BlockHeader header = header(above.getLast());
@@ -157,24 +164,27 @@ public final class BlockExport {
             }
             child = header;
         }
-        return above.reversed();
+        return new Descent(0, above.reversed());
     }
 
-    /** Null if the log has a gap, as that of an earlier release may. The blocks' parents must do then. */
-    private @Nullable List<Wanted> finalBlocksThrough(Settled last) throws IOException {
-        List<Wanted> blocks = new ArrayList<>();
+    /** False if the log has a gap, as that of an earlier release may. The blocks' parents must do then. */
+    private boolean hasFinalBlocksThrough(Settled last) throws IOException {
         try {
-            Objects.requireNonNull(log).forEach(0, last.sequence() + 1, entry -> {
-                if (!entry.abandoned()) {
-                    blocks.add(wanted(entry.block().hash(), entry));
-                    header(blocks.getLast());
-                }
-            });
-            return blocks;
+            forEachFinal(Objects.requireNonNull(log), 0, last.sequence() + 1, this::header);
+            return true;
         } catch (LogGapException e) {
             goOnWithoutLog(e);
-            return null;
+            return false;
         }
+    }
+
+    private void forEachFinal(ArchivedLog entries, long first, long end, Parallel.Action<Wanted> visitor)
+            throws IOException {
+        entries.forEach(first, end, entry -> {
+            if (!entry.abandoned()) {
+                visitor.with(wanted(entry.block().hash(), entry));
+            }
+        });
     }
 
     private @Nullable Settled entry(Hash hash) throws IOException {

@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,7 @@ import tipfleet.storage.disk.Eviction;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.search.HistoryUnavailableException;
+import tipfleet.testing.KnownIssue;
 
 /** An import below the first block of stores that go on merging and folding across it. */
 class ImportedPastTest {
@@ -59,6 +62,8 @@ class ImportedPastTest {
 
     private final List<Block> past = new ArrayList<>();
     private final List<String> differences = new ArrayList<>();
+
+    private final Set<Long> stateHeights = new HashSet<>(Set.of((long) OWN_FIRST));
 
     @TempDir
     private Path folder;
@@ -76,6 +81,7 @@ class ImportedPastTest {
     @CsvSource({"1, 1, 1", "2, 2, 3", "3, 8, 45"})
     void onlyATipThatIsMarkedSeesThePast(int seed, int replicas, int blocksBefore) throws IOException {
         start(seed, replicas, blocksBefore);
+        stateHeights.add(50L);
 
         ImportedPast upper = importBlocks(past.subList(40, past.size()));
         assertThat(refusals(upper)).as("before the catalog is read").isPositive();
@@ -126,14 +132,10 @@ class ImportedPastTest {
     @Test
     void anOlderImportKeepsOnlyTheStatesThatAreKnown() throws IOException {
         start(9, 1, 2);
+        stateHeights.add(96L);
         // Block 96 lists none of its payers, so it must be a state. Block 92 lists all, as any block does.
         past.set(86, with(past.get(86), past.get(86).hash(), List.of()));
-        List<Account> parties = past.get(82).transactions().stream()
-                .flatMap(payment -> payment.parties().stream())
-                .distinct()
-                .map(Account::unknown)
-                .toList();
-        past.set(82, with(past.get(82), past.get(82).hash(), parties));
+        past.set(82, listingItsParties(past.get(82)));
 
         for (int first : List.of(86, 82, 78)) {
             fleet.past = importBlocks(past.subList(first, first + 4));
@@ -142,6 +144,52 @@ class ImportedPastTest {
 
         assertThat(fleet.past.knownStates()).containsExactly(new StartingState(96, 0));
         assertThat(refusals(fleet.past)).isZero();
+    }
+
+    @Test
+    void anOlderImportThatOverlapsAStartingStateCanBeRepeatedButNotCorrected() throws IOException {
+        start(10, 1, 2);
+        Block plain = listingItsParties(past.get(88));
+        past.set(88, plain);
+        List<Account> state = Stream.concat(plain.accounts().stream(), Stream.of(Account.unknown(Sample.NOBODY)))
+                .toList();
+        fleet.past = importBlocks(List.of(with(plain, plain.hash(), state), past.get(89)));
+        List<Block> older = past.subList(86, 90);
+        List<Block> corrected = new ArrayList<>(older);
+        corrected.set(1, with(older.get(1), older.get(1).hash(), state));
+
+        ImportedPast untold = importBlocks(older);
+        assertThatThrownBy(() -> importBlocks(corrected)).hasMessageContaining("other content for block 97");
+        fleet.past = importBlocks(older);
+
+        assertThat(importBlocks(older)).isEqualTo(fleet.past).isEqualTo(untold);
+    }
+
+    @Test
+    void anUnmarkedStateThatListsItsPayersStillReplacesOlderAccounts() throws IOException {
+        start(9, 1, 2);
+        past.set(88, listingItsParties(past.get(88)));
+        past.set(87, with(past.get(87), past.get(87).hash(), List.of(new Account(Sample.NOBODY, Amount.of(7), 0))));
+        fleet.past = importBlocks(past.subList(88, 90));
+        fleet.past = importBlocks(past.subList(82, 88));
+        fleet.round();
+
+        try (Snapshot snapshot =
+                fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash(), fleet.past)) {
+            KnownIssue.shows(Stores.waiting(() ->
+                    assertThat(snapshot.account(Sample.NOBODY, 98).balance()).isEqualTo(Amount.ZERO)));
+        }
+    }
+
+    private static Block listingItsParties(Block block) {
+        return with(
+                block,
+                block.hash(),
+                block.transactions().stream()
+                        .flatMap(payment -> payment.parties().stream())
+                        .distinct()
+                        .map(Account::unknown)
+                        .toList());
     }
 
     @Test
@@ -205,6 +253,7 @@ class ImportedPastTest {
     void pastsThatRelease070ImportedAreCountedAgainAndMergedApart() throws IOException {
         level = FeatureLevel.ONE;
         start(7, 1, 5);
+        stateHeights.add(55L);
         ImportedPast upper = importBlocks(past.subList(45, past.size()));
         fleet.past = upper;
         fleet.round();
@@ -319,9 +368,7 @@ class ImportedPastTest {
         List<Block> seen = new ArrayList<>();
         for (Block block :
                 known.subList(mark == null ? past.size() : (int) mark.firstSequence() + past.size(), known.size())) {
-            boolean begins = block.height() == OWN_FIRST
-                    || (mark != null && mark.stateAt(block.height()).height() == block.height());
-            seen.add(begins ? replacing(seen, block) : block);
+            seen.add(stateHeights.contains(block.height()) ? replacing(seen, block) : block);
         }
 
         int refused = 0;
