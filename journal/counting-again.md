@@ -15,7 +15,7 @@ The merge searches only the heights that the page spans, and reads no transactio
 At first the merge searched each unsealed block's events too. A model that tested it published thirty 25 MB blocks of NFT transfers. Their events did not fit the cache, so every history read blocks again, and was refused.
 Now each unsealed block with an `ethereum` member keeps a table of just these parties, in a cache of its own. Whole addresses would take 3 MB for such a block, so it has eight bytes for each, and a count reads the few transactions that they name.
 
-**Cost.** A page that reaches sealed history makes one more search. In a large fleet another replica owns that key, so it is a hop. The first histories after a new Ethereum block wait until its logs have been parsed. A fleet from before 0.7.0 refuses such pages with `indexing` until `EVENTS` is filled in.
+**Cost.** A page that reaches sealed history makes one more search. In a large fleet another replica owns that key, so it is a hop. The first histories after a new Ethereum block wait until its logs have been parsed. After a restart that holds for every unsealed block, so on a ledger with many logs a replica may refuse histories and counts until it has read them. A fleet from before 0.7.0 refuses such pages with `indexing` until `EVENTS` is filled in.
 
 ## Counts
 

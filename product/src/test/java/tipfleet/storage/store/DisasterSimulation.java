@@ -103,14 +103,14 @@ final class DisasterSimulation implements BiConsumer<Path, Long> {
             fleet = opened;
             fleet.found(generation);
             if (levels == LevelPlan.ONE) {
-                fleet.raiseLevel();
+                fleet.raiseLevel(LevelPlan.raisedLevel(seed));
             }
             fleet.invariants = () -> cutOff.values().forEach(stale -> Stores.work(stale.state()));
             fleet.grow(6);
             backUp();
             for (int episode = 0; episode < EPISODES; episode++) {
                 if (levels.isRaised(episode, seed)) {
-                    fleet.raiseLevel();
+                    fleet.raiseLevel(LevelPlan.raisedLevel(seed));
                 }
                 playEpisode();
             }

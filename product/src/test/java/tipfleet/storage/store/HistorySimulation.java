@@ -116,7 +116,7 @@ final class HistorySimulation implements BiConsumer<Path, Long> {
             fleet.invariants = this::theArchiveHasWhatItsCatalogNames;
             for (int episode = 0; episode < EPISODES; episode++) {
                 if (levels.isRaised(episode, seed)) {
-                    fleet.raiseLevel();
+                    fleet.raiseLevel(LevelPlan.raisedLevel(seed));
                 }
                 playEpisode("new-" + episode);
                 if (folding && episode % 4 == 3) {

@@ -3,6 +3,7 @@ package tipfleet.storage.store;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.Arguments;
+import tipfleet.protocol.chain.FeatureLevel;
 
 /** At which feature level a simulation's fleet works. */
 enum LevelPlan {
@@ -13,6 +14,11 @@ enum LevelPlan {
 
     boolean isRaised(int episode, long seed) {
         return this == ONE || (this == RISING && episode >= 2 + seed % 8);
+    }
+
+    /** The level that it is raised to. Some seeds stay at the one that every upgrade passes through. */
+    static int raisedLevel(long seed) {
+        return seed % 3 == 2 ? FeatureLevel.ONE : FeatureLevel.SUPPORTED;
     }
 
     /** Each seed with each plan. */
