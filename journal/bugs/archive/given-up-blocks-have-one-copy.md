@@ -8,4 +8,4 @@ Suspected by a model that read the code, and shown by one that replaced every re
 
 Keeping them at the old replicas would not have helped, since those are the ones that were replaced.
 
-**Test.** `ArchiveUpkeepTest.anAbandonedTipThatIsSealedWithNoCopyIsReportedAtOnce`.
+**Tests.** `DeepForkIT.unsealedBlocksThatARewindGivesUpHaveParityAtOnce` and `ArchiveUpkeepTest.anAbandonedTipThatIsSealedWithNoCopyIsReportedAtOnce`.

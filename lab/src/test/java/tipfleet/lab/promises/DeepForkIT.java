@@ -24,15 +24,19 @@ import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.os.BackgroundLoop;
 import tipfleet.serving.http.Wire;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.FolderStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.parity.ProtectedBlocks;
 
 /** Forks below the final height, which a fleet follows by rewinding. */
 @Tag("long")
@@ -113,6 +117,29 @@ class DeepForkIT {
         fleet.restart(fleet.feed());
         publish(left.ancestor(20), shorter);
         assertRight(shorter);
+    }
+
+    @Test
+    void unsealedBlocksThatARewindGivesUpHaveParityAtOnce() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        Block left = fleet.publishBranch(ledger, shared, 20);
+
+        publish(shared, grow(shared, 21));
+
+        try (ObjectStore archive = new FolderStore(fleet.directory().resolve("archive"))) {
+            ArchivedBlocks files = new ArchivedBlocks(archive);
+            Duration timeout = Duration.ofMinutes(1);
+            Path scratch = folder.resolve("scratch");
+            for (Block givenUp : above(shared, left)) {
+                Hash hash = Hash.parse(givenUp.hash());
+                BlockInfo block =
+                        files.describe(hash, files.versions(hash, timeout).getFirst(), scratch, timeout);
+                assertThat(new ProtectedBlocks(archive).rebuild(block, scratch))
+                        .as("%s", block)
+                        .isTrue();
+            }
+        }
     }
 
     @Test
