@@ -101,8 +101,7 @@ final class PublishCommand implements Callable<Integer> {
                                 .toList());
                     }
                     postedAlready--;
-                    boolean pastFork = times.endsFork(next.block().header(), publisher.holdsBlockBack(), Instant.now());
-                    if (mayBeLive && publisher.hasOutgrownHead() && (pastFork || end.isOverdue(System.nanoTime()))) {
+                    if (mayBeLive && times.endsFork(next.block().header(), publisher.holdsBlockBack(), Instant.now())) {
                         publisher.finishBranch();
                     }
                     end.blockCame(publisher.hasOutgrownHead(), System.nanoTime());

@@ -79,7 +79,9 @@ final class Arrivals {
                 List<BlockHeader> blocks = line;
                 boolean mayBeRepeat =
                         blocks.isEmpty() || chain.known(blocks.getLast().hash()) != null;
-                if (mayBeRepeat && polled && beganNanos - pauseEndNanos >= LATEST_START) {
+                if (mayBeRepeat
+                        && polled
+                        && Math.min(beganNanos - pauseEndNanos, beganNanos - grownNanos) >= LATEST_START) {
                     return false;
                 } else if (judged || overtaken) {
                     return judged;
@@ -117,11 +119,15 @@ final class Arrivals {
     private long postedNanos;
     private long repeatedNanos;
 
+    /** When the branch last got a new block, through any feed. */
+    private long grownNanos;
+
     Arrivals(LongSupplier clock) {
         this.clock = clock;
         pauseEndNanos = clock.getAsLong();
         postedNanos = pauseEndNanos;
         repeatedNanos = pauseEndNanos;
+        grownNanos = pauseEndNanos;
     }
 
     synchronized Arrival begin() {
@@ -135,6 +141,7 @@ final class Arrivals {
         if (repeat) {
             repeatedNanos = postedNanos;
         } else {
+            grownNanos = postedNanos;
             interrupted();
         }
     }

@@ -12,9 +12,6 @@ public final class BranchEnd {
     private static final Duration BURST = Duration.ofMillis(500);
     static final Duration PAUSE = Duration.ofSeconds(3);
 
-    /** Well within the 30 s for which a dead branch may be served with no warning. */
-    private static final Duration LONGEST_BURST = Duration.ofSeconds(20);
-
     private long lastBlockNanos;
     private long outgrownNanos;
     private boolean outgrown;
@@ -24,11 +21,6 @@ public final class BranchEnd {
         lastBlockNanos = nowNanos;
         outgrownNanos = outgrown ? outgrownNanos : nowNanos;
         outgrown = outgrownHead;
-    }
-
-    /** Whether a pipe that never rests has kept a branch back for too long after it outgrew the head. */
-    public boolean isOverdue(long nowNanos) {
-        return outgrown && nowNanos - outgrownNanos >= LONGEST_BURST.toNanos();
     }
 
     /** Whether the branch ends, given that every block which the ledger had by that time has come. The next block then begins anew. */

@@ -67,6 +67,20 @@ class ArrivalsTest {
     }
 
     @Test
+    void pollsHereDoNotHideAPostThatContinuesABranchFromAnotherFeed() {
+        now += 60 * SECOND;
+        arrivals.branchPosted(false);
+        for (int polls = 0; polls < 3; polls++) {
+            arrivals.accepted(half.parent(), false);
+        }
+
+        arrivals.begin();
+        now += 3 * SECOND;
+
+        assertThat(arrivals.holdBranch(chain)).isTrue();
+    }
+
+    @Test
     void aForkWhosePostHangsIsOffered() {
         ForkOffer fork = new ForkOffer(half, 1);
         arrivals.begin().offers(fork);

@@ -5,7 +5,6 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.Timing;
 
 class BranchEndTest {
     private final BranchEnd end = new BranchEnd();
@@ -36,14 +35,5 @@ class BranchEndTest {
 
         assertThat(end.isReached(3_900 * MILLISECOND)).isFalse();
         assertThat(end.isReached(4 * SECOND)).isTrue();
-    }
-
-    @Test
-    void aPipeThatNeverRestsKeepsABranchBackForTwentySecondsAfterItOutgrowsTheHead() {
-        BranchEnd busy = new BranchEnd();
-        for (long second = 0; second <= 60; second++) {
-            busy.blockCame(second >= 40, second * Timing.SECOND);
-            assertThat(busy.isOverdue(second * Timing.SECOND)).isEqualTo(second == 60);
-        }
     }
 }
