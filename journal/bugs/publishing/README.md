@@ -4,6 +4,8 @@
 
 **Usual causes:** The ledger's state was inferred from a post that did not state it, and a late post looked like a new one.
 
+- [A feed's bad disk hides some forks, and revives the warning of another (open)](bad-disk-and-fork-warnings.md)
+- [Polls at one feed hid a burst's next post there](polls-hide-next-post.md)
 - [A block that had got 202 was lost with its feed's disk, and `publish` did not post it again](accepted-block-lost.md)
 - [`publish -` ended a branch while its next block was half read](branch-cut-while-block-arrives.md)
 - [`finalized` fell at a fork, and the shorter deposit recipe credited deposits twice](finalized-goes-back.md)

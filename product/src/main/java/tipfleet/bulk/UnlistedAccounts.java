@@ -2,6 +2,7 @@ package tipfleet.bulk;
 
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,12 @@ final class UnlistedAccounts {
     /** What new contracts were given. The block does not name them, and they may pass it on. */
     private BigInteger created = BigInteger.ZERO;
 
+    /** None of these is a new contract. */
+    private final Set<Address> senders = new HashSet<>();
+
     UnlistedAccounts(Block block) {
         for (Transaction transaction : block.transactions()) {
+            senders.add(transaction.from());
             pay(transaction.from(), null, transaction.fee());
             if (transaction.succeeded()) {
                 pay(transaction.from(), transaction.to(), transaction.value());
@@ -39,7 +44,11 @@ final class UnlistedAccounts {
 
     /** If so, the block lists a state and not its changes. */
     boolean anyHasLost() {
-        return gains.values().stream().anyMatch(gain -> gain.add(created).signum() < 0);
+        return gains.entrySet().stream()
+                .anyMatch(each -> each.getValue()
+                                .add(senders.contains(each.getKey()) ? BigInteger.ZERO : created)
+                                .signum()
+                        < 0);
     }
 
     private void pay(Address from, @Nullable Address to, Amount value) {

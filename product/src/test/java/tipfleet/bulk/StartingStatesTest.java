@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
@@ -26,6 +29,7 @@ import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.store.BlockExport;
+import tipfleet.testing.KnownIssue;
 
 /** A chain with several starting states. */
 class StartingStatesTest extends ImportFixture {
@@ -60,6 +64,51 @@ class StartingStatesTest extends ImportFixture {
         assertThat(new UnlistedAccounts(passingOn(5)).anyHasLost()).isFalse();
         assertThat(new UnlistedAccounts(passingOn(5)).all()).containsExactly(NOBODY);
         assertThat(new UnlistedAccounts(passingOn(6)).anyHasLost()).isTrue();
+    }
+
+    @Test
+    void anothersCreationDoesNotCoverWhatASenderHasPaid() {
+        Block state = new Block(
+                1,
+                Sample.hash(2),
+                Sample.hash(1),
+                0,
+                List.of(payment(3, NOBODY, BOB, 500), payment(4, ALICE, null, 1000)),
+                List.of(Account.unknown(ALICE), Account.unknown(BOB)),
+                Bytes.EMPTY);
+
+        assertThat(new UnlistedAccounts(state).anyHasLost()).isTrue();
+    }
+
+    /** Without the mark, an import that has older blocks too gives their accounts back. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void anExportMarksEveryStateThoughNoPaymentShowsIt(int index) throws IOException {
+        run(
+                archive,
+                file("a", lines(0, 3) + "{\"stateBegins\":true," + lines(3, 10).substring(1)));
+        ExportMarks marks = new ExportMarks(ArchiveRecords.newestChain(archive));
+        List<BlockJson.Exported> exported = blocks.stream()
+                .map(block -> new Block(
+                        block.height(), block.hash(), block.parent(), 0, List.of(), block.accounts(), Bytes.EMPTY))
+                .map(marks::mark)
+                .toList();
+
+        KnownIssue.shows(() -> assertThat(exported.get(index).stateBegins()).isTrue());
+    }
+
+    private static Transaction payment(int id, Address from, Address to, long value) {
+        return new Transaction(
+                Sample.hash(id),
+                from,
+                to,
+                Amount.of(value),
+                Amount.of(1),
+                0,
+                true,
+                Bytes.EMPTY,
+                Bytes.EMPTY,
+                List.of());
     }
 
     /** A contract that the block does not list gets 5, and pays that much. */
