@@ -7,6 +7,7 @@ info:
     administration to any coordinator node. Hex is read in either case and written in lower case. Every GET on a
     gateway or replica also takes HEAD and OPTIONS. Later releases may add members to any object. docs/api.md explains the
     guarantees, and lists the errors that any request can get, such as those for its size or for an overloaded server.
+    A trusted proxy also gets the header Ledger-Cost with each answer.
 servers:
   - {url: '/', description: 'The gateway or replica that serves this file'}
   - {url: 'http://127.0.0.1:8080', description: 'A gateway, a replica or a balancer'}
@@ -363,6 +364,7 @@ paths:
       summary: A WebSocket for Ethereum JSON-RPC and its subscriptions, which docs/json-rpc.md describes
       parameters:
         - $ref: '#/components/parameters/LedgerAfter'
+        - {name: ledger, in: query, description: 'Each message then has a member `ledger`, which names its block.', schema: {type: string, enum: ['1']}}
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [websocket]}}
       responses:
         '101': {description: The connection is a WebSocket from here on.}
@@ -372,6 +374,7 @@ paths:
       summary: Ethereum JSON-RPC; a whole batch is answered from one tip
       parameters:
         - $ref: '#/components/parameters/LedgerAfter'
+        - {name: lost, in: query, description: Answer from the dead branch while the ledger is lost., schema: {type: string, enum: [serve]}}
       requestBody:
         required: true
         content:
@@ -436,7 +439,7 @@ paths:
       tags: [monitoring]
       summary: Whether the node should get new requests
       description: >-
-        A gateway or replica is ready if a query would be answered now, it has room for a connection, and no stop has begun. A feed or
+        A gateway or replica is ready if a query would be answered now, it has room for a connection or an idle one to close, and no stop has begun. A feed or
         coordinator node is ready while it hears a leader.
       responses:
         '200': {$ref: '#/components/responses/Healthy'}
@@ -501,7 +504,7 @@ paths:
           in: query
           description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
-        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional.", schema: {type: boolean}}
+        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false.", schema: {type: boolean}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
@@ -921,7 +924,7 @@ components:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
-        ETag: {$ref: '#/components/headers/ETag'}
+        ETag: {description: The tip's hash., schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/PaymentListAnswer'}}}
     HistoryCount:
       description: A count.
@@ -964,7 +967,11 @@ components:
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TokenBalanceListAnswer'}}}
     Etherscan:
-      description: A result or an error. With status 429, a refusal.
+      description: A result or an error. With status 429, a refusal. Only a reply from the tip has the block's headers.
+      headers:
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {anyOf: [{$ref: '#/components/schemas/EtherscanReply'}, {$ref: '#/components/schemas/RpcReply'}]}}}
     NotModified:
       description: The tip is still the one in If-None-Match.
@@ -1372,7 +1379,7 @@ components:
         hash: {$ref: '#/components/schemas/AnyCaseHash'}
         parent: {$ref: '#/components/schemas/AnyCaseHash'}
         time: {$ref: '#/components/schemas/Count'}
-        ethereum: {type: object, description: Further header fields; only JSON-RPC reads them.}
+        ethereum: {type: object, description: Further header fields for JSON-RPC.}
         transactions:
           type: array
           items:
@@ -1398,7 +1405,7 @@ components:
                     from: {$ref: '#/components/schemas/AnyCaseAddress'}
                     to: {$ref: '#/components/schemas/AnyCaseAddress'}
                     value: {$ref: '#/components/schemas/Amount'}
-              ethereum: {type: object, description: The signature and receipt; only JSON-RPC reads them.}
+              ethereum: {type: object, description: 'The signature, receipt and logs. JSON-RPC reads them, and receipts, logs and some transfers are made from them.'}
         accounts:
           description: The state, after this block, of every account that it changed.
           type: array

@@ -75,7 +75,7 @@ groups:
         expr: max(tipfleet_fleet_fork_too_deep) == 1
         labels: {severity: page}
         annotations:
-          summary: The ledger forked below the final height, or over 30 s ago, and the fleet still serves the old branch.
+          summary: The ledger forked below the final height, or over 30 s ago, and the fleet is still on the old branch. It warns its clients, or refuses them.
 
       - alert: TipfleetPublisherStalled
         expr: max(tipfleet_fleet_publisher_stalled) == 1
