@@ -38,10 +38,6 @@ final class CoordinatorCommand implements Callable<Integer> {
             description = "How far above the tip a block may be published.")
     private int maxAhead = Policy.DEFAULT.maxAhead();
 
-    /** Settings that were written for release 0.6.0 may have it. */
-    @Option(names = "--tip-leases", hidden = true)
-    void ignoreTipLeases(boolean chosen) {}
-
     @Override
     public Integer call() throws Exception {
         Priorities.lowerCompiler();

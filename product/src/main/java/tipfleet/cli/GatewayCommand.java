@@ -100,9 +100,6 @@ final class GatewayCommand implements Callable<Integer> {
                     "An Ethereum node for the JSON-RPC calls that replicas cannot answer, such as eth_call and sending.")
     private @Nullable URI upstream;
 
-    @Mixin
-    PollsOnlyOption pollsOnly;
-
     // It gives each client behind a proxy a fair share of its own. It is off because a client that reaches the port
     // directly could name itself anew at will. Give it whenever a proxy is in front: see journal/explorer-indexes.md.
     @Option(

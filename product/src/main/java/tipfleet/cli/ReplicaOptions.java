@@ -22,9 +22,6 @@ public final class ReplicaOptions {
     private IdleTimeoutOption idle;
 
     @Mixin
-    PollsOnlyOption pollsOnly;
-
-    @Mixin
     private ServeLostOption serveLost;
 
     @Mixin
