@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -996,7 +997,23 @@ class FeedNodeTest {
         coordinator.close();
 
         assertThatThrownBy(() -> client.publish(blocks.child(first, 1))).hasMessageContaining("coordinator_away");
+        assertRefused(() -> postWithin(Duration.ofSeconds(4), blocks.child(first, 1), ""), 503, "coordinator_away");
         assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY)).hasMessageContaining("not ready");
+    }
+
+    @Test
+    @Tag("long")
+    void aBlockThatTheTipDoesNotReachInTimeStaysRegistered() throws Exception {
+        Block second = blocks.child(first, 1);
+
+        assertRefused(
+                () -> postWithin(FeedClient.TIP_WAIT.plus(EVENTUALLY), second, "?wait=tip"), 503, "tip_not_reached");
+
+        assertThat(client.ledger().head()).isEqualTo(second.header());
+    }
+
+    private void postWithin(Duration limit, Block block, String query) throws Exception {
+        api.post(url.resolve("/v1/blocks" + query), "application/json", json(block), Map.class, limit);
     }
 
     /** Publishes a block in term 2, and returns it once the feed's link leads to a leader of that term, which lacks it. */
