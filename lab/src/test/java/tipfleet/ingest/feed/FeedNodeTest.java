@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayInputStream;
@@ -997,7 +998,8 @@ class FeedNodeTest {
         coordinator.close();
 
         assertThatThrownBy(() -> client.publish(blocks.child(first, 1))).hasMessageContaining("coordinator_away");
-        assertRefused(() -> postWithin(Duration.ofSeconds(4), blocks.child(first, 1), ""), 503, "coordinator_away");
+        assertThat(retryableCodeWithin(Duration.ofSeconds(4), blocks.child(first, 1), ""))
+                .isEqualTo("coordinator_away");
         assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY)).hasMessageContaining("not ready");
     }
 
@@ -1006,14 +1008,18 @@ class FeedNodeTest {
     void aBlockThatTheTipDoesNotReachInTimeStaysRegistered() throws Exception {
         Block second = blocks.child(first, 1);
 
-        assertRefused(
-                () -> postWithin(FeedClient.TIP_WAIT.plus(EVENTUALLY), second, "?wait=tip"), 503, "tip_not_reached");
+        assertThat(retryableCodeWithin(FeedClient.TIP_WAIT.plus(EVENTUALLY), second, "?wait=tip"))
+                .isEqualTo("tip_not_reached");
 
         assertThat(client.ledger().head()).isEqualTo(second.header());
     }
 
-    private void postWithin(Duration limit, Block block, String query) throws Exception {
-        api.post(url.resolve("/v1/blocks" + query), "application/json", json(block), Map.class, limit);
+    private String retryableCodeWithin(Duration limit, Block block, String query) {
+        ApiException refusal = catchThrowableOfType(
+                ApiException.class,
+                () -> api.post(url.resolve("/v1/blocks" + query), "application/json", json(block), Map.class, limit));
+        assertThat(refusal.status()).isEqualTo(503);
+        return refusal.code();
     }
 
     /** Publishes a block in term 2, and returns it once the feed's link leads to a leader of that term, which lacks it. */
