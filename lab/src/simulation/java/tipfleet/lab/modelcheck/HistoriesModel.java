@@ -32,6 +32,10 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         ONE_STRAY,
         /** One folder comes from a clone that was made by a restore, and the fleet has served nothing since. No founder may adopt it unasked. */
         STRAY_IN_AN_IDLE_FLEET,
+        /** The same while the archive answers, and the clone was made by copying every disk. */
+        COPY_IN_AN_IDLE_FLEET,
+        /** The same, and its restore was said to be a clone's. No founder may stop either. */
+        DECLARED_CLONE,
         /** The fleet has moved to other addresses by its settings alone. The old hosts boot, and may store no claim. */
         SWAPPED_HOSTS,
         /** The fleet is restored on new hosts. The old ones, of either release, found through the archive, which may go back. */
@@ -41,6 +45,19 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
 
         boolean isOneDisk() {
             return this == ONE_DISK || this == ONE_DISK_AND_MANY_FOUNDINGS;
+        }
+
+        boolean isIdleFleet() {
+            return this == STRAY_IN_AN_IDLE_FLEET || this == COPY_IN_AN_IDLE_FLEET || this == DECLARED_CLONE;
+        }
+
+        boolean mayLackArchive() {
+            return !List.of(UPGRADE, ONE_DISK_AND_MANY_FOUNDINGS, COPY_IN_AN_IDLE_FLEET, DECLARED_CLONE).contains(this);
+        }
+
+        /** Then some node of each majority remembers every founding without the archive. */
+        boolean keepsMostDisks() {
+            return isOneDisk() || isIdleFleet() || this == ONE_STRAY || this == UPGRADE;
         }
 
         boolean hasLaterTip() {
@@ -58,6 +75,12 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         RESTORES_NOT_COMPARED,
         /** A seed may have a restore that neither the record nor most logs know. */
         UNKNOWN_RESTORE_TRUSTED,
+        /** One folder's word is enough for a generation that the archive has no claim of. */
+        UNCLAIMED_GENERATION_TRUSTED,
+        /** No node remembers a founding without the archive. */
+        UNCLAIMED_FOUNDING_FORGOTTEN,
+        /** A clone's restore counts like any other. */
+        CLONE_NOT_DECLARED,
         /** A seed may have passed over the generation in which any log has served. */
         LOGS_NOT_COMPARED,
         /** It may, unless most logs have served in it. */
@@ -235,9 +258,21 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         boolean logsDispute(Log seed, List<Log> rivals) {
             long disputing = rivals.stream()
                     .map(flaw == Flaw.UNSERVED_LOG_DISPUTES ? Log::generation : Log::served)
-                    .filter(number -> isUnranked(seed, number) && !mostPassedOver(number, rivals))
+                    .filter(number -> (isUnranked(seed, number) || lacksTipOfMost(seed, number, rivals)) && !mostPassedOver(number, rivals))
                     .count();
             return disputing >= (flaw == Flaw.ONLY_MOST_LOGS_COMPARED ? MAJORITY : 1);
+        }
+
+        boolean lacksTipOfMost(Log seed, int number, List<Log> rivals) {
+            return seed.generation() > number && seed.lacks(number)
+                    && rivals.stream().filter(log -> (log.lineage() >> number & 1) != 0).count() >= MAJORITY;
+        }
+
+        boolean isUnvouched(Log seed, int unclaimed) {
+            return seed.generation() > Math.max(record().generation(), unclaimed)
+                    && (archive.claims() >> seed.generation() & 1) == 0
+                    && counted().stream().filter(log -> log.generation() == seed.generation()).count() < MAJORITY
+                    && flaw != Flaw.UNCLAIMED_GENERATION_TRUSTED;
         }
 
         boolean mostPassedOver(int number, List<Log> rivals) {
@@ -295,6 +330,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
     private int usedNumbers = 1 << 1;
     private int lastTip = 1 << 1;
     private int strays;
+    private int unclaimed;
     private Optional<String> broken = Optional.empty();
 
     HistoriesModel(Faults faults, Flaw flaw, int highestNumber) {
@@ -320,7 +356,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         for (List<Integer> quorum : QUORUMS) {
             found(quorum, archive, next);
         }
-        if (faults != Faults.UPGRADE && faults != Faults.ONE_DISK_AND_MANY_FOUNDINGS) {
+        if (faults.mayLackArchive()) {
             found(ALL, Archive.AWAY, next);
         }
         switch (faults) {
@@ -345,7 +381,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 s.lastTip = heard(disks, s.archive).knowsOf(lastTip) ? lastTip : 0;
                 next.accept("the records are deleted", s);
             }
-            case ONE_STRAY, STRAY_IN_AN_IDLE_FLEET -> takeFromClone(0, next);
+            case ONE_STRAY, STRAY_IN_AN_IDLE_FLEET, COPY_IN_AN_IDLE_FLEET, DECLARED_CLONE -> takeFromClone(0, next);
             case SWAPPED_HOSTS -> bootSwappedHosts(next);
             case OLD_HOSTS -> {
                 putArchiveBack(next);
@@ -359,6 +395,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         List<Log> logs = quorum.stream()
                 .map(disks::get)
                 .filter(log -> !log.equals(Log.BLANK))
+                .filter(log -> faults != Faults.DECLARED_CLONE || flaw == Flaw.CLONE_NOT_DECLARED || (log.restores() & strays & ~seen.record().restores()) == 0)
                 .toList();
         Heard heard = heard(logs, seen);
         boolean away = seen.equals(Archive.AWAY);
@@ -367,14 +404,18 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         }
         Log seed = heard.newest(flaw == Flaw.DISPUTED_LOGS_IGNORED);
         boolean stops = heard.counted().isEmpty() || heard.isDisputed(seed);
+        // The operator's word ends this wait with the same seed, so where disks may have forgotten, it is left out.
+        boolean waits = !stops && !away && faults.keepsMostDisks() && heard.isUnvouched(seed, unclaimed);
         if (!away
                 && !logs.isEmpty()
                 && (faults.isOneDisk()
-                        || faults == Faults.UPGRADE
-                        || (faults == Faults.ONE_STRAY && quorum.equals(ALL)))) {
-            if (stops || seed.lacksLastOf(archive.record().restores())) {
+                        || faults == Faults.UPGRADE || faults == Faults.DECLARED_CLONE || (faults == Faults.ONE_STRAY && quorum.equals(ALL)))) {
+            if (stops || waits || seed.lacksLastOf(archive.record().restores())) {
                 next.accept(quorum + " try to found", breaking("they need an operator, though most disks are good"));
             }
+        }
+        if (waits) {
+            return;
         }
         if (!stops && heard(disks, seen).knowsOf(lastTip) && (seed.ancestors() & lastTip) == 0) {
             next.accept(
@@ -396,12 +437,16 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         }
         for (int number : freeNumbers(heard)) {
             if (!stops) {
-                run(quorum, seed.in(number, faults.remembered()), away, next);
+                HistoriesModel s = copy();
+                boolean noted = away && faults.keepsMostDisks() && flaw != Flaw.UNCLAIMED_FOUNDING_FORGOTTEN;
+                s.unclaimed = noted ? number : unclaimed;
+                s.run(quorum, seed.in(number, faults.remembered()), away, next);
             } else if (restores) {
                 Log restored = kept.withRestores(1 << number).in(number, faults.remembered());
-                next.accept(
-                        quorum + " are restored as " + number,
-                        seeded(quorum, restored.serving()).recording(restored));
+                HistoriesModel s = seeded(quorum, restored.serving()).recording(restored);
+                // The alarm has told the operator which history this keeps.
+                s.strays &= faults == Faults.COPY_IN_AN_IDLE_FLEET ? ~kept.ancestors() : strays;
+                next.accept(quorum + " are restored as " + number, s);
             }
         }
     }
@@ -483,15 +528,19 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
 
     private void takeFromClone(int seat, BiConsumer<String, HistoriesModel> next) {
         for (int number : freeNumbers(heard(List.of(), Archive.AWAY))) {
-            for (int restores :
-                    faults == Faults.STRAY_IN_AN_IDLE_FLEET ? List.of(1 << number) : List.of(0, 1 << number)) {
+            List<Integer> kinds = switch (faults) {
+                case STRAY_IN_AN_IDLE_FLEET, DECLARED_CLONE -> List.of(1 << number);
+                case COPY_IN_AN_IDLE_FLEET -> List.of(0);
+                default -> List.of(0, 1 << number);
+            };
+            for (int restores : kinds) {
                 HistoriesModel s = seeded(
                         List.of(seat),
                         FIRST.withRestores(restores)
                                 .in(number, faults.remembered())
                                 .serving());
                 s.lastTip = heard(s.disks, archive).knowsOf(lastTip) ? lastTip : 0;
-                s.strays |= faults == Faults.STRAY_IN_AN_IDLE_FLEET ? 1 << number : 0;
+                s.strays |= faults.isIdleFleet() ? 1 << number : 0;
                 next.accept("disk " + seat + " comes from a clone in generation " + number, s);
             }
         }
@@ -548,8 +597,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 copy.archive().bits(),
                 usedNumbers,
                 lastTip,
-                strays,
-                oldHosts.bits(),
+                strays, unclaimed, oldHosts.bits(),
                 lateRecord.bits(),
                 broken.hashCode());
     }

@@ -1,5 +1,7 @@
 package tipfleet.lab.modelcheck;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,8 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         ANY_TWINS,
         /** Each founding has one sound node of every other generation. Tips may start without their records. */
         FEW_TWINS,
+        /** As with any twins, and tips may start without their records. Those are owed by each founding of their own nodes. */
+        MOST_TWINS,
         /** As with any twins, and once the archive goes back to a copy and every process ends. Their disks may return. */
         RESTORE
     }
@@ -36,6 +40,10 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         /** An idle leader goes on beside a later generation's record. */
         IDLE_LEADER_GOES_ON,
         UNRECORDED_ON_A_MAJORITY,
+        /** The newest state is the seed, though it lacks a served tip that most logs have. */
+        SERVED_TIP_OUTRANKED,
+        /** Those logs are the seed, though the newest state has a tip of its own. */
+        MOST_LOGS_ALWAYS_WIN,
         /** A number is just above the claims that the founder can see, and not drawn from the date. */
         NUMBER_FROM_CLAIMS
     }
@@ -67,10 +75,14 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
      * @param log its last choice, or while it is being founded the newest state that it has heard
      * @param everywhere the last choice that all of its nodes have synced
      * @param whole none of its nodes has stopped for another founder
+     * @param served with most twins, the last tip that its nodes have served
      */
-    private record Generation(int number, Phase phase, Log log, Log everywhere, boolean whole) {
+    private record Generation(int number, Phase phase, Log log, Log everywhere, boolean whole, int served) {
+        Generation having(int tip) {
+            return new Generation(number, phase, log, everywhere, whole, tip);
+        }
         Generation in(Phase next, Log now) {
-            return new Generation(number, next, now, everywhere, whole);
+            return new Generation(number, next, now, everywhere, whole, served);
         }
     }
 
@@ -83,7 +95,7 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
     private final Faults faults;
     private final Flaw flaw;
     private final int foundings;
-    private List<Generation> generations = List.of(new Generation(1, Phase.SERVING, FIRST, FIRST, true));
+    private List<Generation> generations = List.of(new Generation(1, Phase.SERVING, FIRST, FIRST, true, 0));
     private Archive archive = new Archive(1, FIRST);
     private Archive backup = archive;
     private boolean restored;
@@ -131,13 +143,26 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                 RivalsModel s = copy();
                 List<Generation> all = new ArrayList<>();
                 generations.forEach(other ->
-                        all.add(new Generation(other.number(), other.phase(), other.log(), other.everywhere(), false)));
+                        all.add(new Generation(other.number(), other.phase(), other.log(), other.everywhere(), false, other.served())));
                 Log own = flaw == Flaw.LIST_BEFORE_CLAIM ? heard.newer(archive.record()) : heard;
-                all.add(new Generation(number, Phase.CLAIMING, own, Log.EMPTY, faults == Faults.FEW_TWINS));
+                all.add(new Generation(number, Phase.CLAIMING, own, Log.EMPTY, faults == Faults.FEW_TWINS, servedWith(heard)));
                 s.generations = List.copyOf(all);
                 next.accept("a founder claims " + number + ", and hears a log with " + tip(heard.tip()), s);
             }
         }
+    }
+
+    
+
+    private int servedWith(Log log) {
+        return generations.stream().filter(g -> g.log().equals(log)).mapToInt(Generation::served).max().orElse(0);
+    }
+
+    /** Empty if the founder must stop. */
+    private Optional<Log> seed(Log ofMost, int served, Log... others) {
+        Predicate<Log> keeps = log -> (served & ~log.tip()) == 0 || flaw == Flaw.SERVED_TIP_OUTRANKED;
+        Predicate<Log> hasOwnTip = log -> (log.tip() & ~ofMost.tip()) != 0 && flaw != Flaw.MOST_LOGS_ALWAYS_WIN;
+        return Optional.of(Stream.of(others).filter(keeps.or(hasOwnTip)).reduce(ofMost, Log::newer)).filter(keeps);
     }
 
     /** What the newest log among a founder's answers may be. */
@@ -166,11 +191,11 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                 next.accept(name + "'s claim lands", s);
             }
             case LISTING -> {
-                Log seed = flaw == Flaw.LIST_BEFORE_CLAIM ? log : log.newer(archive.record());
-                if (Math.max(highestRival(g), seed.generation()) < own.number()) {
-                    next.accept(
+                Log newest = flaw == Flaw.LIST_BEFORE_CLAIM ? log : log.newer(archive.record());
+                if (Math.max(highestRival(g), newest.generation()) < own.number()) {
+                    seed(log, own.served(), newest).ifPresent(seed -> next.accept(
                             name + " is founded on " + tip(seed.tip()),
-                            with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip()))));
+                            with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip())))));
                 }
             }
             case RECORDING -> {
@@ -200,15 +225,17 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             case ENDED -> {}
         }
         boolean waiting = own.phase() == Phase.RECORDING || own.phase() == Phase.FENCING;
-        if (waiting && faults == Faults.FEW_TWINS && (own.whole() || flaw == Flaw.UNRECORDED_ON_A_MAJORITY)) {
+        if (waiting && faults == Faults.MOST_TWINS) {
+            next.accept(name + " serves " + tip(log.tip()) + " without the archive", with(g, own.in(Phase.SERVING, log).having(log.tip())));
+        } else if (waiting && faults == Faults.FEW_TWINS && (own.whole() || flaw == Flaw.UNRECORDED_ON_A_MAJORITY)) {
             Generation synced =
-                    new Generation(own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole());
+                    new Generation(own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole(), 0);
             next.accept(name + " serves " + tip(log.tip()) + " without the archive", serve(g, synced));
         }
     }
 
     private RivalsModel serve(int g, Generation own) {
-        RivalsModel s = with(g, own.in(Phase.SERVING, own.log()));
+        RivalsModel s = with(g, own.in(Phase.SERVING, own.log()).having(faults == Faults.MOST_TWINS ? own.log().tip() : 0));
         s.owed |= own.log().tip();
         return s;
     }
@@ -227,6 +254,15 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
     public Optional<String> violation() {
         if (staleAfterALook) {
             return Optional.of("it still names an older tip");
+        }
+        for (Generation own : generations) {
+            int due = owed | own.served();
+            for (Log heard : hearings()) {
+                if (own.served() != 0 && seed(own.log(), own.served(), heard, archive.record())
+                        .filter(seed -> (due & ~seed.tip()) != 0).isPresent()) {
+                    return Optional.of("a founding by the nodes of generation " + own.number() + " would lose a tip");
+                }
+            }
         }
         return hearings().stream()
                 .map(archive.record()::newer)
@@ -254,7 +290,7 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                     g.phase().ordinal(),
                     g.log().bits(),
                     g.everywhere().bits(),
-                    g.whole() ? 1 : 0);
+                    g.served(), g.whole() ? 1 : 0);
         }
         return hash;
     }

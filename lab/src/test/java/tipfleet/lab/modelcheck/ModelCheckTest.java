@@ -79,6 +79,7 @@ class ModelCheckTest {
             case NONE -> List.of(RivalsModel.Faults.values());
             case NUMBER_FROM_CLAIMS -> List.of(RivalsModel.Faults.RESTORE);
             case UNRECORDED_ON_A_MAJORITY -> List.of(RivalsModel.Faults.FEW_TWINS);
+            case SERVED_TIP_OUTRANKED, MOST_LOGS_ALWAYS_WIN -> List.of(RivalsModel.Faults.MOST_TWINS);
             default -> List.of(RivalsModel.Faults.ANY_TWINS);
         };
         for (RivalsModel.Faults faults : all) {
@@ -105,6 +106,9 @@ class ModelCheckTest {
             case CLAIMS_NOT_ASKED -> List.of(HistoriesModel.Faults.ONE_DISK_AND_MANY_FOUNDINGS);
             case EPOCHS_NOT_COMPARED, RESTORE_GUESSES -> List.of(HistoriesModel.Faults.CLONES);
             case UNKNOWN_RESTORE_TRUSTED -> List.of(HistoriesModel.Faults.STRAY_IN_AN_IDLE_FLEET);
+            case UNCLAIMED_GENERATION_TRUSTED -> List.of(HistoriesModel.Faults.COPY_IN_AN_IDLE_FLEET);
+            case UNCLAIMED_FOUNDING_FORGOTTEN -> List.of(HistoriesModel.Faults.ONE_DISK);
+            case CLONE_NOT_DECLARED -> List.of(HistoriesModel.Faults.DECLARED_CLONE);
             case OUTVOTED_LOG_COUNTS -> List.of(HistoriesModel.Faults.ONE_STRAY);
             case FOUNDER_IGNORES_ADDRESSES, LEADER_IGNORES_ADDRESSES -> List.of(HistoriesModel.Faults.SWAPPED_HOSTS);
             case FORGOTTEN_IS_TRUSTED -> List.of(HistoriesModel.Faults.ROLLBACKS_AND_MANY_FOUNDINGS);
