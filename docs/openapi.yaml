@@ -787,10 +787,21 @@ paths:
       tags: [administration]
       security: [token: []]
       summary: Lets a coordinator node found a generation from the archive although no node has a log; `tipfleet restore` calls it
+      parameters:
+        - name: force
+          in: query
+          description: The nodes that are silent, or that only the archive names, are dead. Without it or `clone`, such a node gives 409 `nodes_may_be_alive`.
+          schema: {type: boolean}
+        - name: clone
+          in: query
+          description: This makes a second fleet from a copy of the archive.
+          schema: {type: boolean}
       responses:
         '200':
           description: The node may do so for the next minute, or for 12 s if the restore is refused. One that is running ignores the call.
           content: {application/json: {schema: {type: object}}}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}

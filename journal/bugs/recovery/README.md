@@ -21,7 +21,7 @@
 - [The deploying steps failed on the third coordinator](late-create-refused.md)
 - [A node that resumes from a snapshot of its memory, and hosts that were swapped by the settings alone](memory-snapshots-and-swapped-hosts.md)
 - [After a restore, running gateways and replicas ignored a seat's next move](move-numbers-restart.md)
-- [A process that was replaced by moving its host name stays up](moved-host-name-does-not-stop.md)
+- [A process that was replaced by moving its host name stayed up](moved-host-name-does-not-stop.md)
 - [Moves reached nodes that should not have had them, and missed those that should](moves-of-a-left-host.md)
 - [After a restore, one returning disk threw away every tip served since](old-disk-outranks-restored-fleet.md)
 - [A replaced coordinator's old host booted again, and made its replacement stop for good](old-host-stops-replacement.md)
@@ -52,3 +52,8 @@
 - [Old hosts that founded without the archive outranked the restored fleet](unclaimed-generation-outranks-fleet.md)
 - [After two nodes were replaced, the third lost its disk and never rejoined](wiped-node-never-learns-moves.md)
 - [One start under a wrong date later stopped the only process of its name](wrong-date-stops-node.md)
+- [Second processes of most names erased a tip that every live node had](twins-outrank-unrecorded-tip.md)
+- [Two sides with one name each ended the other's generations](rivals-outbid-each-other.md)
+- [A clone's folder gave a quiet fleet the clone's blocks, or stopped a fleet](clone-folders.md)
+- [`restore` asked nothing beside nodes that might be alive](restore-needs-no-word.md)
+- [With two zones cut apart, a restarted node stayed out](restarted-node-stays-out.md)

@@ -34,7 +34,7 @@ shorten a rival's older answers, but two idle rivals would outbid each other wit
 **Cost.** Each tip takes one more listing, and a read of the marker. An archive of 0.5.0 may hold a failed claim above the running generation, which costs one founding of about 3 s after the upgrade.
 Generation numbers have nine digits.
 
-**What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip can be lost. Moves prevent that, and so do the ids of restores.
+**What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip could be lost. That was [fixed later](twins-outrank-unrecorded-tip.md).
 
 **Tests.** `RivalsTest`, `RandomRivalsTest`, which also plants both mistakes, `MovesTest`, `ArchiveRecordsTest.aLeaderLearnsOfAHigherClaimWithItsRecord`, and `ModelCheckTest.generationsThatRunSideBySideAndRestores`.
 

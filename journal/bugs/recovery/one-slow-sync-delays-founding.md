@@ -6,6 +6,6 @@ Found by a model that tested the core. One node was dead, and another restarted 
 
 **Fix.** That wait is not stretched. It only spares a peer that is about to link a rejoin, and a founding that has begun has its own stretched waits.
 
-**What is left.** By reading, a node whose turn comes after another waiting node's still waits for the stretched turn, if that other never founds.
+**The same in the turns.** A node waited out the stretched turn of another that could not found, which took 28 s in simulation. The turn of a node that reaches no majority is no longer stretched (`RecoveryTest.norDoesItLengthenTheWaitForAnotherMembersTurn`).
 
 **Test.** `RecoveryTest.oneSlowSyncDoesNotLengthenTheWaitForADeadMember`. `slowDisksFoundAGenerationInAFewDozenSyncs` still passes.

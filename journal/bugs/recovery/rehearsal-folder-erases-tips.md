@@ -20,7 +20,7 @@ With `records/` emptied, the first of those left no state at all, and the restor
 **A fleet that had served nothing since the copy** still adopted the clone's state, with any blocks that were posted to the clone. It cannot be told from a fleet whose archive and disks have gone back, so we first called it a limit.
 But the founder need not choose. It now stops if the seed has a restore that a log lacks, and that neither the record nor most logs know. In the model, my first draft let a later `restore` keep the clone, in three steps, because it compared only the logs that nothing disputed.
 
-**What is left.** A clone that was made by copying the coordinators' folders has no restore of its own. Such a quiet fleet still adopts its state.
+**What is left.** A clone that was made by copying the coordinators' folders has no restore of its own. Such a quiet fleet adopted its state until [a later fix](clone-folders.md).
 
 A model that tested the core also saw `restore` keep a restored clone's log against two intact logs of the fleet, with `records/` emptied. That happens if the fleet has founded since the rehearsal: its logs lack the clone's restore, and no record outranks the clone's log.
 Two hosts of a lost site beside one of the restored fleet look the same, so no choice is safe. A restore is now refused if it would give up a log's tip and neither the record nor most logs speak against that log.

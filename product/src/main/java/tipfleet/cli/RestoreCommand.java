@@ -6,7 +6,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tipfleet.runtime.control.AdminClient;
+import tipfleet.runtime.control.AdminClient.RestoreWord;
 import tipfleet.runtime.control.FleetView;
 
 @Command(
@@ -24,19 +26,32 @@ final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private AdminOptions fleet;
 
+    @Option(
+            names = "--force",
+            description =
+                    "Restore although a node is silent, or still runs at an address that the archive names. Only if"
+                            + " those are dead or about to be: they may go on giving older answers.")
+    private boolean force;
+
+    @Option(
+            names = "--clone",
+            description = "Make a second fleet from a copy of the archive, as in a rehearsal. The first goes on, and"
+                    + " takes no block from this one's folders.")
+    private boolean clone;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        fleet.run(RestoreCommand::restore);
+        fleet.run(this::restore);
         return 0;
     }
 
-    private static void restore(AdminClient admin) throws IOException, InterruptedException {
+    private void restore(AdminClient admin) throws IOException, InterruptedException {
         FleetView view = admin.fleet();
         if (view.leader() != null) {
             System.out.println("Nothing to restore: " + view.leader() + " leads the coordinator.");
             return;
         }
-        admin.restore();
+        admin.restore(clone ? RestoreWord.THIS_IS_A_CLONE : force ? RestoreWord.THEY_ARE_DEAD : RestoreWord.NONE);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         for (; view.leader() == null; view = admin.fleet()) {
             if (System.nanoTime() - deadline > 0) {

@@ -52,7 +52,8 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         }
 
         boolean mayLackArchive() {
-            return !List.of(UPGRADE, ONE_DISK_AND_MANY_FOUNDINGS, COPY_IN_AN_IDLE_FLEET, DECLARED_CLONE).contains(this);
+            return !List.of(UPGRADE, ONE_DISK_AND_MANY_FOUNDINGS, COPY_IN_AN_IDLE_FLEET, DECLARED_CLONE)
+                    .contains(this);
         }
 
         /** Then some node of each majority remembers every founding without the archive. */
@@ -258,20 +259,28 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         boolean logsDispute(Log seed, List<Log> rivals) {
             long disputing = rivals.stream()
                     .map(flaw == Flaw.UNSERVED_LOG_DISPUTES ? Log::generation : Log::served)
-                    .filter(number -> (isUnranked(seed, number) || lacksTipOfMost(seed, number, rivals)) && !mostPassedOver(number, rivals))
+                    .filter(number -> (isUnranked(seed, number) || lacksTipOfMost(seed, number, rivals))
+                            && !mostPassedOver(number, rivals))
                     .count();
             return disputing >= (flaw == Flaw.ONLY_MOST_LOGS_COMPARED ? MAJORITY : 1);
         }
 
         boolean lacksTipOfMost(Log seed, int number, List<Log> rivals) {
-            return seed.generation() > number && seed.lacks(number)
-                    && rivals.stream().filter(log -> (log.lineage() >> number & 1) != 0).count() >= MAJORITY;
+            return seed.generation() > number
+                    && seed.lacks(number)
+                    && rivals.stream()
+                                    .filter(log -> (log.lineage() >> number & 1) != 0)
+                                    .count()
+                            >= MAJORITY;
         }
 
         boolean isUnvouched(Log seed, int unclaimed) {
             return seed.generation() > Math.max(record().generation(), unclaimed)
                     && (archive.claims() >> seed.generation() & 1) == 0
-                    && counted().stream().filter(log -> log.generation() == seed.generation()).count() < MAJORITY
+                    && counted().stream()
+                                    .filter(log -> log.generation() == seed.generation())
+                                    .count()
+                            < MAJORITY
                     && flaw != Flaw.UNCLAIMED_GENERATION_TRUSTED;
         }
 
@@ -395,7 +404,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         List<Log> logs = quorum.stream()
                 .map(disks::get)
                 .filter(log -> !log.equals(Log.BLANK))
-                .filter(log -> faults != Faults.DECLARED_CLONE || flaw == Flaw.CLONE_NOT_DECLARED || (log.restores() & strays & ~seen.record().restores()) == 0)
+                .filter(log -> faults != Faults.DECLARED_CLONE
+                        || flaw == Flaw.CLONE_NOT_DECLARED
+                        || (log.restores() & strays & ~seen.record().restores()) == 0)
                 .toList();
         Heard heard = heard(logs, seen);
         boolean away = seen.equals(Archive.AWAY);
@@ -409,7 +420,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         if (!away
                 && !logs.isEmpty()
                 && (faults.isOneDisk()
-                        || faults == Faults.UPGRADE || faults == Faults.DECLARED_CLONE || (faults == Faults.ONE_STRAY && quorum.equals(ALL)))) {
+                        || faults == Faults.UPGRADE
+                        || faults == Faults.DECLARED_CLONE
+                        || (faults == Faults.ONE_STRAY && quorum.equals(ALL)))) {
             if (stops || waits || seed.lacksLastOf(archive.record().restores())) {
                 next.accept(quorum + " try to found", breaking("they need an operator, though most disks are good"));
             }
@@ -597,7 +610,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 copy.archive().bits(),
                 usedNumbers,
                 lastTip,
-                strays, unclaimed, oldHosts.bits(),
+                strays,
+                unclaimed,
+                oldHosts.bits(),
                 lateRecord.bits(),
                 broken.hashCode());
     }

@@ -1,11 +1,11 @@
 package tipfleet.lab.modelcheck;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The two faults that {@link RecoveryModel} assumes away: a founding that does not stop the last generation, since replaced
@@ -81,6 +81,7 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         Generation having(int tip) {
             return new Generation(number, phase, log, everywhere, whole, tip);
         }
+
         Generation in(Phase next, Log now) {
             return new Generation(number, next, now, everywhere, whole, served);
         }
@@ -142,27 +143,31 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             for (Log heard : hearings()) {
                 RivalsModel s = copy();
                 List<Generation> all = new ArrayList<>();
-                generations.forEach(other ->
-                        all.add(new Generation(other.number(), other.phase(), other.log(), other.everywhere(), false, other.served())));
+                generations.forEach(other -> all.add(new Generation(
+                        other.number(), other.phase(), other.log(), other.everywhere(), false, other.served())));
                 Log own = flaw == Flaw.LIST_BEFORE_CLAIM ? heard.newer(archive.record()) : heard;
-                all.add(new Generation(number, Phase.CLAIMING, own, Log.EMPTY, faults == Faults.FEW_TWINS, servedWith(heard)));
+                all.add(new Generation(
+                        number, Phase.CLAIMING, own, Log.EMPTY, faults == Faults.FEW_TWINS, servedWith(heard)));
                 s.generations = List.copyOf(all);
                 next.accept("a founder claims " + number + ", and hears a log with " + tip(heard.tip()), s);
             }
         }
     }
 
-    
-
     private int servedWith(Log log) {
-        return generations.stream().filter(g -> g.log().equals(log)).mapToInt(Generation::served).max().orElse(0);
+        return generations.stream()
+                .filter(g -> g.log().equals(log))
+                .mapToInt(Generation::served)
+                .max()
+                .orElse(0);
     }
 
     /** Empty if the founder must stop. */
     private Optional<Log> seed(Log ofMost, int served, Log... others) {
         Predicate<Log> keeps = log -> (served & ~log.tip()) == 0 || flaw == Flaw.SERVED_TIP_OUTRANKED;
         Predicate<Log> hasOwnTip = log -> (log.tip() & ~ofMost.tip()) != 0 && flaw != Flaw.MOST_LOGS_ALWAYS_WIN;
-        return Optional.of(Stream.of(others).filter(keeps.or(hasOwnTip)).reduce(ofMost, Log::newer)).filter(keeps);
+        return Optional.of(Stream.of(others).filter(keeps.or(hasOwnTip)).reduce(ofMost, Log::newer))
+                .filter(keeps);
     }
 
     /** What the newest log among a founder's answers may be. */
@@ -193,9 +198,10 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             case LISTING -> {
                 Log newest = flaw == Flaw.LIST_BEFORE_CLAIM ? log : log.newer(archive.record());
                 if (Math.max(highestRival(g), newest.generation()) < own.number()) {
-                    seed(log, own.served(), newest).ifPresent(seed -> next.accept(
-                            name + " is founded on " + tip(seed.tip()),
-                            with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip())))));
+                    seed(log, own.served(), newest)
+                            .ifPresent(seed -> next.accept(
+                                    name + " is founded on " + tip(seed.tip()),
+                                    with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip())))));
                 }
             }
             case RECORDING -> {
@@ -226,16 +232,21 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         }
         boolean waiting = own.phase() == Phase.RECORDING || own.phase() == Phase.FENCING;
         if (waiting && faults == Faults.MOST_TWINS) {
-            next.accept(name + " serves " + tip(log.tip()) + " without the archive", with(g, own.in(Phase.SERVING, log).having(log.tip())));
+            next.accept(
+                    name + " serves " + tip(log.tip()) + " without the archive",
+                    with(g, own.in(Phase.SERVING, log).having(log.tip())));
         } else if (waiting && faults == Faults.FEW_TWINS && (own.whole() || flaw == Flaw.UNRECORDED_ON_A_MAJORITY)) {
-            Generation synced =
-                    new Generation(own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole(), 0);
+            Generation synced = new Generation(
+                    own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole(), 0);
             next.accept(name + " serves " + tip(log.tip()) + " without the archive", serve(g, synced));
         }
     }
 
     private RivalsModel serve(int g, Generation own) {
-        RivalsModel s = with(g, own.in(Phase.SERVING, own.log()).having(faults == Faults.MOST_TWINS ? own.log().tip() : 0));
+        RivalsModel s = with(
+                g,
+                own.in(Phase.SERVING, own.log())
+                        .having(faults == Faults.MOST_TWINS ? own.log().tip() : 0));
         s.owed |= own.log().tip();
         return s;
     }
@@ -258,8 +269,10 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         for (Generation own : generations) {
             int due = owed | own.served();
             for (Log heard : hearings()) {
-                if (own.served() != 0 && seed(own.log(), own.served(), heard, archive.record())
-                        .filter(seed -> (due & ~seed.tip()) != 0).isPresent()) {
+                if (own.served() != 0
+                        && seed(own.log(), own.served(), heard, archive.record())
+                                .filter(seed -> (due & ~seed.tip()) != 0)
+                                .isPresent()) {
                     return Optional.of("a founding by the nodes of generation " + own.number() + " would lose a tip");
                 }
             }
@@ -290,7 +303,8 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                     g.phase().ordinal(),
                     g.log().bits(),
                     g.everywhere().bits(),
-                    g.served(), g.whole() ? 1 : 0);
+                    g.served(),
+                    g.whole() ? 1 : 0);
         }
         return hash;
     }

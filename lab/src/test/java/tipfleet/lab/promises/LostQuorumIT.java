@@ -219,7 +219,13 @@ class LostQuorumIT {
         wipeAndRestart(A, B, C);
         awaitAlarm("run `tipfleet restore`");
 
-        Launcher.Result restore = fleet.run("restore");
+        fleet.pause(C);
+        Launcher.Result unforced = fleet.run("restore");
+        Launcher.Result restore = fleet.run("restore", "--force");
+        fleet.resume(C);
+
+        assertThat(unforced.status()).isNotZero();
+        assertThat(unforced.err()).contains("may be alive", "--force");
 
         assertThat(restore.out()).as(restore.err()).contains("Restored");
         restart(REPLICA, "replica-1");

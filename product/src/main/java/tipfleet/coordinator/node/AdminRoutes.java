@@ -58,6 +58,7 @@ final class AdminRoutes {
     private final ApiClient api;
     private final PermitCheck check;
     private final PastCheck pastCheck;
+    private final RestoreCheck restoreCheck;
 
     AdminRoutes(
             CoordinatorHost host,
@@ -66,7 +67,9 @@ final class AdminRoutes {
             FleetReporter reporter,
             ApiClient api,
             PermitCheck check,
-            PastCheck pastCheck) {
+            PastCheck pastCheck,
+            RestoreCheck restoreCheck) {
+        this.restoreCheck = restoreCheck;
         this.pastCheck = pastCheck;
         this.check = check;
         this.archivedMoves = archivedMoves;
@@ -216,18 +219,36 @@ final class AdminRoutes {
         }
     }
 
-    private void restore(ApiCall call) throws IOException {
-        call.allowOnlyParameters();
+    private void restore(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters("force", "clone");
+        boolean force = isSet(call, "force");
+        boolean clone = isSet(call, "clone");
         LOG.warn("an operator has asked for a restore from the archive");
-        if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
-            try {
-                archivedMoves.forgetUnknown();
-            } catch (IOException e) {
-                throw new ApiException(503, "archive_away", "cannot restore from the archive: " + e.getMessage());
+        try {
+            if (!force && !clone && !member.status().role().votes()) {
+                restoreCheck.requireNoSurvivors();
             }
+            if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
+                archivedMoves.forgetUnknown();
+            }
+        } catch (IOException e) {
+            throw new ApiException(503, "archive_away", "cannot restore from the archive: " + e.getMessage());
         }
-        member.restore();
+        if (clone) {
+            member.restoreAsClone();
+        } else {
+            member.restore();
+        }
         call.respondJson(200, Map.of());
+    }
+
+    private static boolean isSet(ApiCall call, String flag) {
+        return switch (call.parameter(flag)) {
+            case null -> false;
+            case "false" -> false;
+            case "true" -> true;
+            default -> throw ApiException.badRequest(flag + ": expected true or false");
+        };
     }
 
     /** If the archive cannot tell, the founding waits for it and says so. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Checkpoint;
+import tipfleet.coordinator.raft.Claimants;
 import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive;
@@ -39,12 +40,13 @@ import tipfleet.storage.archive.UnreadableObjectException;
 /**
  * Claims and records as objects in the archive. Safe for any thread.
  *
- * <p>A claim is its key alone. A record is two checksummed frames, the format's name and a {@link Checkpoint}, under a
+ * <p>A claim counts by its key alone, and its content names the {@link Claimants}. A record is two checksummed frames, the format's name and a {@link Checkpoint}, under a
  * key made from its position. With one key for all, a late write of an old record would hide a newer one.
  */
 public final class ArchiveRecords implements RecoveryArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveRecords.class);
-    private static final byte[] CLAIM_FORMAT = "tipfleet claim, version 1".getBytes(UTF_8);
+    private static final byte[] CLAIM_FORMAT = "tipfleet claim, version 2".getBytes(UTF_8);
+    private static final Codec<Claimants> CLAIMANTS = new Codec<>(Claimants.class);
     private static final Codec<Checkpoint> CODEC = new Codec<>(Checkpoint.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -98,30 +100,49 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Optional<Checkpoint>> newestSoundRecord() {
-        return call(() -> {
-            for (String key : RecoveryKeys.RECORDS.newest(archive, RecordCollector.LISTED, TIMEOUT)) {
-                Optional<Stored> stored = read(archive, key);
-                if (stored.isPresent()) {
-                    return stored.map(Stored::record);
-                }
+        return call(() -> newestSound(archive));
+    }
+
+    static Optional<Checkpoint> newestSound(ObjectStore archive) throws IOException {
+        for (String key : RecoveryKeys.RECORDS.newest(archive, RecordCollector.LISTED, TIMEOUT)) {
+            Optional<Stored> stored = read(archive, key);
+            if (stored.isPresent()) {
+                return stored.map(Stored::record);
             }
-            return Optional.empty();
-        });
+        }
+        return Optional.empty();
     }
 
     @Override
-    public CompletableFuture<Integer> writeClaim(Generation claim) {
+    public CompletableFuture<Integer> writeClaim(Generation claim, Claimants claimants) {
         CompletableFuture<Boolean> allowed = call(() -> {
             beforeClaim.require();
             return true;
         });
-        return allowed.thenCombine(call(() -> highestRival(claim)), (_, rival) -> rival)
-                .thenCompose(rival -> call(() -> {
-                    if (claim.number() == 0 || rival <= claim.number()) {
-                        archive.put(key(claim), CLAIM_FORMAT, TIMEOUT);
+        return allowed.thenCombine(call(this::newestClaims), (_, claims) -> claims)
+                .thenCompose(claims -> call(() -> {
+                    int rival = highestRival(claims, claim);
+                    if (claim.number() == 0 || (rival <= claim.number() && !claims.contains(key(claim)))) {
+                        archive.put(
+                                key(claim),
+                                ChecksummedFrames.frame(CLAIM_FORMAT, CLAIMANTS.encode(claimants)),
+                                TIMEOUT);
                     }
                     return rival;
                 }));
+    }
+
+    @Override
+    public CompletableFuture<Claimants> lastClaimants() {
+        return call(() -> {
+            List<String> claims = newestClaims();
+            Optional<byte[]> content =
+                    claims.isEmpty() ? Optional.empty() : ReadBack.attempt(archive, claims.getFirst(), TIMEOUT);
+            return content.map(bytes -> ChecksummedFrames.scan(bytes).payloads())
+                    .filter(frames -> frames.size() == 2 && Arrays.equals(frames.getFirst(), CLAIM_FORMAT))
+                    .map(frames -> CLAIMANTS.decode(frames.getLast()))
+                    .orElse(Claimants.NONE);
+        });
     }
 
     @Override
@@ -142,7 +163,7 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
-        return call(() -> highestRival(ownClaim))
+        return call(() -> highestRival(newestClaims(), ownClaim))
                 .thenCombine(
                         call(() -> Optional.ofNullable(newestRecordAfter(have))),
                         (rival, record) -> new Listing(rival, record.orElse(null)));
@@ -216,7 +237,7 @@ public final class ArchiveRecords implements RecoveryArchive {
         }
         lastWrittenKey = key;
         hedged.requireLevel(chain.level(), TIMEOUT);
-        int highestClaim = highestRival(null);
+        int highestClaim = highestRival(newestClaims(), null);
         if (highestClaim <= record.position().generation()) {
             pager.writePagesOf(record.position(), chain);
         }
@@ -231,8 +252,8 @@ public final class ArchiveRecords implements RecoveryArchive {
                 : read(store, newest.getFirst()).map(Stored::record);
     }
 
-    private int highestRival(@Nullable Generation own) throws IOException {
-        return newestClaims().stream()
+    private static int highestRival(List<String> claims, @Nullable Generation own) {
+        return claims.stream()
                 .filter(key -> own == null || !key.equals(key(own)))
                 .mapToInt(key -> Math.toIntExact(ArchiveKeys.claimGeneration(key)))
                 .max()

@@ -113,7 +113,15 @@ public final class CoordinatorNode implements AutoCloseable {
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters);
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
-        new AdminRoutes(host, moves, archivedMoves, reporter, api, new PermitCheck(archive), new PastCheck(archive))
+        new AdminRoutes(
+                        host,
+                        moves,
+                        archivedMoves,
+                        reporter,
+                        api,
+                        new PermitCheck(archive),
+                        new PastCheck(archive),
+                        new RestoreCheck(archive, moves.book(), settings.id(), api))
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics), network.fleet());
         StatusPage.addTo(admin);
 

@@ -62,6 +62,7 @@ final class PeerLinks {
      * @param numbers tell a process that was replaced so
      * @param seatIsAt where the dialler's seat is taken to be, if the dialler has not been found there
      * @param hasLog the sender has a log, or moves that have outlasted one, so {@code restores} say whether it is left
+     * @param successor the start number of the process that it has found in the dialler's stead, if that runs Raft, or else 0
      */
     record Greeting(
             long process,
@@ -69,7 +70,8 @@ final class PeerLinks {
             StartNumbers numbers,
             @Nullable Endpoint seatIsAt,
             boolean hasLog,
-            List<Long> restores) {}
+            List<Long> restores,
+            long successor) {}
 
     private final Network network;
     private final EventLoop loop;
@@ -80,6 +82,9 @@ final class PeerLinks {
     private final Map<String, Link<Up>> outgoing = new ConcurrentHashMap<>();
 
     private record Seated(Endpoint address, long process) {}
+
+    /** A process that has said that it runs Raft. */
+    private record Voter(Introduction process, long startNumber) {}
 
     /** The process last found for each seat. It outlives the link, so that a cut in one direction leaves the other. */
     private final Map<String, Seated> seated = new HashMap<>();
@@ -168,7 +173,8 @@ final class PeerLinks {
         @Override
         public void received(Link<Up> link, Greeting greeting) {
             // The moves of a host that a restore has left lead to the lost site.
-            if (!greeting.hasLog() || !RaftMember.isLeft(greeting.restores(), /* other= */ member.restores())) {
+            boolean left = RaftMember.isLeft(greeting.restores(), /* other= */ member.restores());
+            if (!greeting.hasLog() || !left) {
                 register.learn(greeting.moves());
             }
             if (greeting.seatIsAt() != null) {
@@ -179,6 +185,11 @@ final class PeerLinks {
                 seated.put(seat, new Seated(address, greeting.process()));
                 ignoredBy.compute(seat, (_, _) -> greeting.seatIsAt());
                 member.learn(greeting.numbers());
+                if (greeting.successor() > 0
+                        && !left
+                        && book.endpoint(self.group().self()).equals(greeting.seatIsAt())) {
+                    member.succeededBy(greeting.successor());
+                }
             }
         }
 
@@ -201,6 +212,7 @@ final class PeerLinks {
     private final class Incoming implements LinkHandler<Up, Greeting> {
         private final RaftMember member;
         private final Map<Link<Greeting>, Introduction> peers = new HashMap<>();
+        private final Map<String, Voter> voters = new HashMap<>();
 
         Incoming(RaftMember member) {
             this.member = member;
@@ -218,6 +230,13 @@ final class PeerLinks {
                 if (isSeated(peer)) {
                     ignoredBy.remove(peer.group().self());
                     member.receive(peer.group().self(), envelope);
+                    if (envelope.message() instanceof PeerMessage.Hello(MemberStatus status)
+                            && status.role().votes()) {
+                        voters.put(
+                                peer.group().self(),
+                                new Voter(
+                                        peer, envelope.numbers().of(peer.group().self())));
+                    }
                 } else if (envelope.message() instanceof PeerMessage.Hello(MemberStatus status)) {
                     lookFor(peer, status);
                     greet(link, peer);
@@ -289,7 +308,22 @@ final class PeerLinks {
                     isSeated(peer) ? null : book.endpoint(peer.group().self());
             boolean hasLog = member.status().end().isAfter(LogPosition.START) || register.hasInherited();
             link.send(new Greeting(
-                    self.process(), book.moves(), member.startNumbers(), seatIsAt, hasLog, member.restores()));
+                    self.process(),
+                    book.moves(),
+                    member.startNumbers(),
+                    seatIsAt,
+                    hasLog,
+                    member.restores(),
+                    seatIsAt == null ? 0 : voterOf(peer.group().self())));
+        }
+
+        private long voterOf(String seat) {
+            Voter voter = voters.get(seat);
+            return voter != null
+                            && isSeated(voter.process())
+                            && member.members().containsKey(seat)
+                    ? voter.startNumber()
+                    : 0;
         }
 
         private boolean isSeated(Introduction peer) {

@@ -79,6 +79,7 @@ final class Candidates {
     private final Map<History, ReplicaChain> newestChains = new HashMap<>();
     private final Map<Integer, Boolean> isClaimed = new HashMap<>();
     private @Nullable Offer record;
+    private int lastUnclaimed;
 
     /** Kept until the next offer, since a founder asks at every message, and a replica's chain is costly to merge. */
     private @Nullable Offer seed;
@@ -127,6 +128,11 @@ final class Candidates {
         newestChains.merge(
                 new History(chain.restores(), Terms.generation(chain.term())), chain, ReplicaChain::mergedWith);
         seed = null;
+    }
+
+    /** That of the last founding without the archive that a member remembers. */
+    void addUnclaimed(int number) {
+        lastUnclaimed = Math.max(lastUnclaimed, number);
     }
 
     void lookedForClaim(int number, boolean found) {
@@ -198,10 +204,28 @@ final class Candidates {
         return openDisputes(seed()).findFirst();
     }
 
-    /** A generation whose claim could settle a dispute, if the archive has not been asked for it. */
+    /**
+     * Whether only a few folders say that the seed's generation was this fleet's. A founding stores its claim, or else every node notes it.
+     * So that generation is a clone's, unless the archive and most disks have gone back.
+     */
+    boolean isSeedUnvouched() {
+        int generation = seed().position().generation();
+        return generation
+                        > Math.max(
+                                lastUnclaimed,
+                                record == null ? 0 : record.position().generation())
+                && !isClaimed.getOrDefault(generation, false)
+                && countedLogs().stream()
+                                .filter(log -> log.position().generation() == generation)
+                                .count()
+                        < majority;
+    }
+
+    /** A generation whose claim could settle a dispute or vouch for the seed, if the archive has not been asked for it. */
     Optional<Integer> claimToLookFor() {
-        return openDisputes(seed())
-                .flatMap(dispute -> dispute.rankedBy().stream())
+        return Stream.concat(
+                        openDisputes(seed()).flatMap(dispute -> dispute.rankedBy().stream()),
+                        isSeedUnvouched() ? Stream.of(seed().position().generation()) : Stream.empty())
                 .filter(number -> !isClaimed.containsKey(number))
                 .findFirst();
     }
@@ -254,7 +278,9 @@ final class Candidates {
                 .map(log -> log.getValue().offer())
                 .filter(offer -> counts(offer, fleets))
                 .toList();
-        return current.stream().filter(log -> !isOutvoted(log, current)).toList();
+        return current.stream()
+                .filter(log -> !isOutvoted(log, current) && !Dispute.isOvertaken(log, current, majority))
+                .toList();
     }
 
     /** Whether the record and most logs are of another history. The founder then does what it would if that member were silent. */
@@ -292,9 +318,14 @@ final class Candidates {
 
     /** A log of the record's own generation lacks an id only if it has passed through release 0.5.0. */
     private boolean counts(Offer log, List<Long> fleets) {
-        return !isLeft(log.restores(), fleets)
-                || (record != null
-                        && record.position().generation() == log.position().generation());
+        boolean ofRecordsGeneration = record != null
+                && record.position().generation() == log.position().generation();
+        return !isOfAClone(log.restores()) && (ofRecordsGeneration || !isLeft(log.restores(), fleets));
+    }
+
+    /** With no record, this may be that clone. */
+    private boolean isOfAClone(List<Long> restores) {
+        return record != null && CloneIds.isCloneOf(restores, /* other= */ record.restores());
     }
 
     /**
@@ -302,18 +333,21 @@ final class Candidates {
      * a seed that claimed too much could outrank a later tip in the next founding.
      */
     private Offer newest(Predicate<Offer> eligible) {
+        Predicate<Offer> whole =
+                state -> !lacksCommittedTip(state) && !Dispute.isOvertaken(state, countedLogs(), majority);
         Offer newest = Stream.concat(countedLogs().stream().filter(eligible), Stream.ofNullable(record))
-                .filter(state -> !lacksCommittedTip(state))
+                .filter(whole)
                 .reduce(nothing, Offer::newer);
         List<Long> fleets = fleetsRestores();
         long version = states.chainVersion(newest.checkpoint().state());
         return newestChains.values().stream()
-                .filter(chain -> !isLeft(chain.restores(), fleets) && chain.isAfter(newest.term(), version))
+                .filter(chain -> !isLeft(chain.restores(), fleets) && !isOfAClone(chain.restores()))
+                .filter(chain -> chain.isAfter(newest.term(), version))
                 .sorted(Comparator.comparingLong(ReplicaChain::term)
                         .thenComparingLong(ReplicaChain::version)
                         .reversed())
                 .map(chain -> withChain(newest, chain))
-                .filter(state -> eligible.test(state) && !lacksCommittedTip(state))
+                .filter(eligible.and(whole))
                 .findFirst()
                 .orElse(newest);
     }
@@ -341,6 +375,7 @@ final class Candidates {
         return logs.values().stream()
                 .filter(log -> !log.blank())
                 .map(log -> log.offer().restores())
+                .filter(restores -> !isOfAClone(restores))
                 .toList();
     }
 

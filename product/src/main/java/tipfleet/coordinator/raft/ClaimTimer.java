@@ -44,16 +44,19 @@ final class ClaimTimer {
         }
         long running =
                 peers.values().stream().filter(peer -> peer.role().votes()).count();
-        long earlierInTurn = peers.entrySet().stream()
+        long forTurns = peers.entrySet().stream()
                 .filter(peer -> !peer.getValue().role().votes())
                 .filter(peer -> peer.getValue().reachesArchive() == reachesArchive
                         ? peer.getKey().compareTo(group.self()) < 0
                         : !reachesArchive)
-                .count();
+                // One that reaches no majority founds nothing, so its disk is not waited for.
+                .mapToLong(peer -> SlowDisks.stretch(
+                        TURN_NANOS, 1 + peer.getValue().linkedPeers() < group.majority() ? 0 : syncNanos))
+                .sum();
         long forPeers = running >= group.majority()
                 ? SlowDisks.stretch(ELECTION_NANOS, syncNanos)
                 : peers.size() < group.peers().size() ? ABSENT_PEER_NANOS : 0;
-        return nowNanos - unhinderedSinceNanos >= forPeers + earlierInTurn * SlowDisks.stretch(TURN_NANOS, syncNanos);
+        return nowNanos - unhinderedSinceNanos >= forPeers + forTurns;
     }
 
     /** Why this member cannot found a generation now, in words for the operator. */

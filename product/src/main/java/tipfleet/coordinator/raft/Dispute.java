@@ -25,22 +25,28 @@ import tipfleet.coordinator.raft.Lineage.Point;
  *
  * @param rankedBy the generations whose claims settle it, here 4 and 7. No claim is stored below a higher one, so in one archive the
  *     higher came later, and its founder has found every record of the lower that counts. None do if they differ in a restore
+ * @param againstMost most logs have the tip that the seed lacks. Claims then settle nothing: the seed's founders may have been other
+ *     processes with those nodes' names, which met an archive that was late
  */
-record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
+record Dispute(Offer seed, Offer other, List<Integer> rankedBy, boolean againstMost) {
+    private Dispute(Offer seed, Offer other) {
+        this(seed, other, List.of(), false);
+    }
     /** @param logs those that count */
     static List<Dispute> over(Offer seed, @Nullable Offer record, List<Offer> logs, int majority) {
         return Stream.of(
-                        logs.stream()
-                                .filter(log -> lacksRestore(seed, log))
-                                .map(log -> new Dispute(seed, log, List.of())),
+                        logs.stream().filter(log -> lacksRestore(seed, log)).map(log -> new Dispute(seed, log)),
                         Stream.ofNullable(record)
                                 .flatMap(other -> passingOver(
-                                        seed, other, other.lineage().ends().getLast())),
+                                        seed, other, other.lineage().ends().getLast(), false)),
                         // A generation that has served nothing may be passed over: its leader fell too soon.
                         logs.stream()
                                 .filter(log -> countPassing(logs, log.lineage().lastServed()) < majority)
-                                .flatMap(log ->
-                                        passingOver(seed, log, log.lineage().lastServed())))
+                                .flatMap(log -> passingOver(
+                                        seed,
+                                        log,
+                                        log.lineage().lastServed(),
+                                        lacksTipOfMost(seed, log, logs, majority))))
                 .flatMap(disputes -> disputes)
                 .toList();
     }
@@ -55,11 +61,19 @@ record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
                         && Candidates.isLeft(log.restores(), seed.restores())
                         && !log.isNothing()
                         && log.position().generation() != seed.position().generation())
-                .map(log -> new Dispute(seed, log, List.of()));
+                .map(log -> new Dispute(seed, log));
+    }
+
+    /** Whether the state has gone on without a served tip of most logs, and has no tip that those lack. To pass over it loses none. */
+    static boolean isOvertaken(Offer state, List<Offer> logs, int majority) {
+        return mostHave(logs, state.lineage().lastChosen(), majority)
+                && logs.stream()
+                        .anyMatch(log ->
+                                log.restores().equals(state.restores()) && lacksTipOfMost(state, log, logs, majority));
     }
 
     boolean isOpen(IntPredicate isClaimed) {
-        return rankedBy.isEmpty() || !rankedBy.stream().allMatch(isClaimed::test);
+        return againstMost || rankedBy.isEmpty() || !rankedBy.stream().allMatch(isClaimed::test);
     }
 
     /** @param kept what a restore would begin with */
@@ -89,9 +103,20 @@ record Dispute(Offer seed, Offer other, List<Integer> rankedBy) {
         return logs.stream().filter(log -> firstAfter(log, passed).isPresent()).count();
     }
 
-    private static Stream<Dispute> passingOver(Offer seed, Offer other, Point passed) {
+    private static boolean lacksTipOfMost(Offer state, Offer log, List<Offer> logs, int majority) {
+        Point served = log.lineage().lastServed();
+        return state.position().generation() > served.generation()
+                && state.lineage().lacks(served)
+                && mostHave(logs, served, majority);
+    }
+
+    private static boolean mostHave(List<Offer> logs, Point tip, int majority) {
+        return logs.stream().filter(log -> log.lineage().has(tip)).count() >= majority;
+    }
+
+    private static Stream<Dispute> passingOver(Offer seed, Offer other, Point passed, boolean againstMost) {
         return firstAfter(seed, passed).stream()
-                .mapToObj(next -> new Dispute(seed, other, List.of(passed.generation(), next)));
+                .mapToObj(next -> new Dispute(seed, other, List.of(passed.generation(), next), againstMost));
     }
 
     /** The generation in which the state went on without that tip, if it may have. */

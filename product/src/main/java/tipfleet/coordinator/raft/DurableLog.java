@@ -54,10 +54,17 @@ final class DurableLog {
      * @param claim the highest generation number that this member has stopped for or run in
      * @param blank the file was missing or damaged, and the member has not run since
      * @param replaced a later process has this member's name
+     * @param unclaimed the last generation that it has agreed to found without the archive
      */
     record Header(
-            int generation, LogPosition seed, int claim, StartNumbers startNumbers, boolean blank, boolean replaced) {
-        static final Header BLANK = new Header(0, LogPosition.START, 0, StartNumbers.NONE, true, false);
+            int generation,
+            LogPosition seed,
+            int claim,
+            StartNumbers startNumbers,
+            boolean blank,
+            boolean replaced,
+            int unclaimed) {
+        static final Header BLANK = new Header(0, LogPosition.START, 0, StartNumbers.NONE, true, false, 0);
     }
 
     private final LogFile file;
@@ -92,7 +99,13 @@ final class DurableLog {
         if (scan.damaged()) {
             Header read = log.header;
             log.header = new Header(
-                    read.generation(), read.seed(), read.claim(), read.startNumbers(), true, read.replaced());
+                    read.generation(),
+                    read.seed(),
+                    read.claim(),
+                    read.startNumbers(),
+                    true,
+                    read.replaced(),
+                    read.unclaimed());
         }
         return log;
     }
@@ -116,7 +129,7 @@ final class DurableLog {
         LogPosition end = new LogPosition(0, old.end().term(), old.end().index());
         DurableLog log = new DurableLog(file, () -> 0);
         log.header = new Header(
-                0, end, 0, StartNumbers.NONE, scan.damaged() || scan.payloads().size() == 1, false);
+                0, end, 0, StartNumbers.NONE, scan.damaged() || scan.payloads().size() == 1, false, 0);
         log.snapshot = new Snapshot(SEED, replay.apply(old.image()));
         log.sync();
     }
@@ -154,6 +167,10 @@ final class DurableLog {
 
     int claim() {
         return header.claim();
+    }
+
+    int unclaimed() {
+        return header.unclaimed();
     }
 
     StartNumbers startNumbers() {
@@ -255,18 +272,22 @@ final class DurableLog {
     }
 
     void storeClaim(int number) throws IOException {
-        store(number, header.startNumbers(), header.replaced());
+        store(number, header.startNumbers(), header.replaced(), unclaimed());
+    }
+
+    void storeUnclaimed(int number) throws IOException {
+        store(header.claim(), header.startNumbers(), header.replaced(), number);
     }
 
     /** Syncs only if they have changed. */
     void storeStartNumbers(StartNumbers numbers) throws IOException {
         if (!numbers.equals(header.startNumbers())) {
-            store(header.claim(), numbers, header.replaced());
+            store(header.claim(), numbers, header.replaced(), unclaimed());
         }
     }
 
     void markReplaced() throws IOException {
-        store(header.claim(), header.startNumbers(), true);
+        store(header.claim(), header.startNumbers(), true, unclaimed());
     }
 
     /** Durably makes this the log of a new generation. */
@@ -324,15 +345,21 @@ final class DurableLog {
         return Arrays.stream(recentSyncNanos).max().orElseThrow();
     }
 
-    private void store(int claim, StartNumbers numbers, boolean replaced) throws IOException {
-        header = new Header(header.generation(), header.seed(), claim, numbers, header.blank(), replaced);
+    private void store(int claim, StartNumbers numbers, boolean replaced, int unclaimed) throws IOException {
+        header = new Header(header.generation(), header.seed(), claim, numbers, header.blank(), replaced, unclaimed);
         sync();
     }
 
     private void reset(int generation, LogPosition seed, int newTerm, @Nullable String newVote, LogImage image)
             throws IOException {
-        header =
-                new Header(generation, seed, Math.max(header.claim(), generation), header.startNumbers(), false, false);
+        header = new Header(
+                generation,
+                seed,
+                Math.max(header.claim(), generation),
+                header.startNumbers(),
+                false,
+                false,
+                unclaimed());
         setTerm(newTerm, newVote);
         snapshot = image.snapshot();
         entries.clear();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import tipfleet.coordinator.raft.PeerMessage.Seed;
 import tipfleet.coordinator.raft.PeerMessage.Stopped;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
+import tipfleet.protocol.StartNumbers;
 
 /**
  * One attempt to found a generation. Owned by the log's thread.
@@ -70,6 +72,8 @@ final class Founding {
     /** A restore cannot be done as things stand. */
     record Refused(String reason) implements Progress {}
 
+    private record Look(Optional<Checkpoint> record, Claimants claimants) {}
+
     private record Answer(long startNumber, long nonce, boolean repeated) {}
 
     private final MemberContext member;
@@ -78,6 +82,10 @@ final class Founding {
     private final Runnable onArchiveReply;
     private final Map<String, Answer> answers = new HashMap<>();
     private final Candidates candidates;
+    private final RestorePermit permit;
+    private final RivalWatch rivals;
+    private Claimants lastClaimants = Claimants.NONE;
+    private LogPosition lastRecord = LogPosition.START;
     private LogPosition chainsAskedAfter = LogPosition.START;
     private OptionalLong majorityAtNanos = OptionalLong.empty();
     private boolean askingAgain;
@@ -98,7 +106,15 @@ final class Founding {
     private long aloneWithoutArchiveSinceNanos;
 
     /** @param own the founder's own answer, for which it has stored the claim */
-    Founding(MemberContext member, Stopped own, Checkpoint ownState, Runnable onArchiveReply) {
+    Founding(
+            MemberContext member,
+            Stopped own,
+            Checkpoint ownState,
+            RestorePermit permit,
+            RivalWatch rivals,
+            Runnable onArchiveReply) {
+        this.permit = permit;
+        this.rivals = rivals;
         this.member = member;
         this.generation = own.generation();
         this.begunNanos = member.nanos();
@@ -110,7 +126,10 @@ final class Founding {
                 member.states(), member.group(), member.host().addresses().get());
         candidates.addLog(member.group().self(), ownState, own.blank());
         candidates.addOutline(member.group().self(), own.outline());
-        answers.put(member.group().self(), new Answer(Long.MAX_VALUE, own.nonce(), true));
+        candidates.addUnclaimed(own.unclaimed());
+        answers.put(
+                member.group().self(),
+                new Answer(member.numbers().known().of(member.group().self()), own.nonce(), true));
     }
 
     Generation generation() {
@@ -143,6 +162,7 @@ final class Founding {
         candidates.addLog(peer, stopped.state(), stopped.blank());
         candidates.addOutline(peer, stopped.outline());
         candidates.addRecord(stopped.record());
+        candidates.addUnclaimed(stopped.unclaimed());
     }
 
     void offered(ReplicaChain chain) {
@@ -213,6 +233,22 @@ final class Founding {
                 && (!restoring || candidates.undisputedSeed().isNothing())) {
             return objected(dispute.get().describe(candidates.undisputedSeed()), restoring);
         }
+        if (!restoring && hasRead && candidates.isSeedUnvouched()) {
+            Offer seed = candidates.seed();
+            return candidates.claimToLookFor().isPresent()
+                    ? new Pending()
+                    : new Abandoned(
+                            ("%s is of generation %d, which neither the archive nor most nodes know of. If it came with a folder from a clone, stop"
+                                            + " that node. If the archive and the other nodes have gone back, `tipfleet restore` goes on from it")
+                                    .formatted(seed.source(), seed.position().generation()));
+        }
+        Optional<String> rival = prevailingRival();
+        if (!restoring && rival.isPresent()) {
+            return new Abandoned(
+                    ("a later process with the name %s runs behind a partition, and its side keeps the fleet. Stop the older one. If that"
+                                    + " side is gone, this one goes on after a minute")
+                            .formatted(rival.get()));
+        }
         int taken = Math.max(candidates.highestGeneration(), highestRival);
         if (taken >= generation.number()) {
             return new Outbid(taken);
@@ -266,7 +302,10 @@ final class Founding {
     private Offer restored(Offer seed) {
         Checkpoint marked = new Checkpoint(
                 LogPosition.seedOf(generation.number()),
-                member.states().restored(seed.checkpoint().state(), generation.id()));
+                member.states()
+                        .restored(
+                                seed.checkpoint().state(),
+                                permit.isForClone() ? CloneIds.from(generation.id()) : generation.id()));
         return candidates.offer(marked, seed.source());
     }
 
@@ -320,7 +359,7 @@ final class Founding {
         if (majorityAtNanos.isEmpty() || archiveBusy || now < archiveRetryAtNanos) {
             return;
         }
-        Optional<Integer> unsure = candidates.claimToLookFor();
+        Optional<Integer> unsure = hasRead ? candidates.claimToLookFor() : Optional.empty();
         if (unsure.isPresent()) {
             call(archive().hasClaim(unsure.get()), found -> lookedForClaim(unsure.get(), found));
         } else if (claimStored) {
@@ -328,12 +367,36 @@ final class Founding {
                 call(archive().list(generation, candidates.newestLogOrRecord().position()), this::listed);
             }
         } else if (!looked) {
-            call(archive().newestSoundRecord(), this::looked);
-        } else if (restoring
-                || (candidates.logCount() > 0 && candidates.dispute().isEmpty())) {
+            call(archive().newestSoundRecord().thenCombine(archive().lastClaimants(), Look::new), this::looked);
+        } else if (restoring || mayClaim()) {
             looked = false;
-            call(archive().writeClaim(generation), this::claimWritten);
+            call(
+                    archive()
+                            .writeClaim(
+                                    generation,
+                                    lastClaimants.outbidBy(
+                                            members(), candidates.seed().restores())),
+                    this::claimWritten);
         }
+    }
+
+    private boolean mayClaim() {
+        return candidates.logCount() > 0
+                && candidates.dispute().isEmpty()
+                && !candidates.isSeedUnvouched()
+                && prevailingRival().isEmpty();
+    }
+
+    private Optional<String> prevailingRival() {
+        return lastClaimants
+                .prevailingOver(members(), candidates.seed().restores())
+                .filter(_ -> !claimStored && rivals.seemAlive(lastRecord, member.nanos()));
+    }
+
+    private StartNumbers members() {
+        SortedMap<String, Long> numbers = new TreeMap<>();
+        answers.forEach((name, answer) -> numbers.put(name, answer.startNumber()));
+        return new StartNumbers(numbers);
     }
 
     private <T> void call(CompletableFuture<T> call, Consumer<T> onSuccess) {
@@ -345,10 +408,12 @@ final class Founding {
         return member.host().archive();
     }
 
-    private void looked(Optional<Checkpoint> record) {
+    private void looked(Look found) {
         looked = true;
         hasRead = true;
-        record.ifPresent(candidates::addRecord);
+        found.record().ifPresent(candidates::addRecord);
+        lastRecord = found.record().map(Checkpoint::position).orElse(LogPosition.START);
+        lastClaimants = found.claimants();
         archiveReplied(archiveTrouble);
     }
 

@@ -20,6 +20,19 @@ public record Lineage(List<Point> ends, boolean outgrown, Point lastServed) {
         return ends.stream().filter(end -> end.generation == generation).findFirst();
     }
 
+    /** Its last tip, as the generation that chose it named it. Later ones have only taken it over. */
+    Point lastChosen() {
+        return ends.stream()
+                .filter(end -> end.epoch == ends.getLast().epoch)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Whether it is known to have come so far in that generation. */
+    boolean has(Point tip) {
+        return endIn(tip.generation).filter(end -> end.epoch >= tip.epoch).isPresent();
+    }
+
     /** Whether it has not come so far in that generation, or has not run in it. */
     boolean lacks(Point tip) {
         return tip.generation > 0

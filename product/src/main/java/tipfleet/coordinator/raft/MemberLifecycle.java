@@ -51,7 +51,9 @@ final class MemberLifecycle {
     private StartNumbers announcedNumbers = StartNumbers.NONE;
     private long rewriteAtNanos;
     private int timesOutranked;
-    private boolean hasRun;
+    /** The start number under which it last began to run, or 0. */
+    private long ranAs;
+
     private boolean replaced;
     private volatile @Nullable Consensus consensus;
     private volatile List<Long> restores = List.of();
@@ -138,9 +140,9 @@ final class MemberLifecycle {
         }
     }
 
-    void restore() {
+    void restore(boolean clone) {
         if (consensus == null) {
-            restorePermit.grant();
+            restorePermit.grant(clone);
         }
     }
 
@@ -149,6 +151,13 @@ final class MemberLifecycle {
         member.peers().seatMoved(member.nanos());
         if (recovery != null) {
             recovery.abandon("a node has been replaced");
+        }
+    }
+
+    /** That number cannot be {@linkplain #mayBeByAnEarlierProcess an earlier process's}. */
+    void succeededBy(long startNumber) {
+        if (!replaced && ranAs > 0 && startNumber > ranAs) {
+            stopForGood();
         }
     }
 
@@ -204,6 +213,12 @@ final class MemberLifecycle {
                     && claim.generation().number() > log.claim() ->
                 leave(peer + " claims generation " + claim.generation().number());
             case Inquiry inquiry -> asked(running, peer, inquiry);
+            case Report report
+            when running.leads(log.term()) ->
+                relay(
+                        running,
+                        report.nonce(),
+                        new Rejoin.Answer(peer, envelope.numbers().of(peer), report.generation(), report.term()));
             case PeerMessage.Raft message
             when running.generation().equals(envelope.generation())
                     && !member.sender().isVoidBallot(envelope) ->
@@ -238,13 +253,26 @@ final class MemberLifecycle {
         Generation generation = running.generation();
         boolean wanted = running.leads(log.term()) && inquiry.have() != Terms.of(generation.number(), log.term());
         Rejoin.Copy copy = wanted ? new Rejoin.Copy(generation, log.term(), log.seedPosition(), log.image()) : null;
-        member.sender().send(peer, new Report(inquiry.nonce(), generation, log.term(), copy));
+        member.sender().send(peer, new Report(inquiry.nonce(), generation, log.term(), copy, List.of()));
+        if (running.leads(log.term()) && !wanted) {
+            member.group().peers().stream()
+                    .filter(other -> !other.equals(peer))
+                    .forEach(other -> member.sender().send(other, inquiry));
+        }
+    }
+
+    private void relay(Consensus running, long nonce, Rejoin.Answer answer) {
+        helpedNonces.forEach((asker, asked) -> {
+            if (asked == nonce && !asker.equals(answer.peer())) {
+                member.sender().send(asker, new Report(nonce, running.generation(), log.term(), null, List.of(answer)));
+            }
+        });
     }
 
     private void run(Recovery.Entrance entrance) {
         recovery = null;
         obstacle = null;
-        hasRun = true;
+        ranAs = member.numbers().known().of(member.group().self());
         seatMovedSinceRun = false;
         noteRestores();
         restorePermit.end();
@@ -280,11 +308,16 @@ final class MemberLifecycle {
      */
     private void outranked() {
         stop();
-        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean() || mayBeByAnEarlierProcess()) {
+        if (ranAs == 0 || member.host().holdsMovedSeat().getAsBoolean() || mayBeByAnEarlierProcess()) {
             member.numbers().takeNewNumber();
             recovery = diskTrouble == null ? newRecovery() : null;
-            return;
+        } else {
+            stopForGood();
         }
+    }
+
+    private void stopForGood() {
+        stop();
         replaced = true;
         status = describe();
         try {
@@ -366,7 +399,8 @@ final class MemberLifecycle {
                 running != null && running.leads(log.term()) && running.isChecked(),
                 Release.VERSION,
                 member.group().zone(),
-                member.roundTrips().quorumStalls());
+                member.roundTrips().quorumStalls(),
+                member.peers().followersWithoutLeader(member.nanos()));
     }
 
     private void noteRestores() {

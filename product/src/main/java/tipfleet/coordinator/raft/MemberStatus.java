@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param isChecked it leads, and its next record needs no {@linkplain StateRecorder check}
  * @param version its release
  * @param stalls see {@link RoundTrips#quorumStalls}
+ * @param leaderless the followers that have told it that they hear no leader
  */
 public record MemberStatus(
         Role role,
@@ -50,7 +51,8 @@ public record MemberStatus(
         boolean isChecked,
         String version,
         @Nullable String zone,
-        int stalls) {
+        int stalls,
+        List<String> leaderless) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */
         BLANK,

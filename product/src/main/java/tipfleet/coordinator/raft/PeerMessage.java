@@ -32,8 +32,9 @@ public sealed interface PeerMessage {
      */
     record Inquiry(long nonce, long have) implements PeerMessage {}
 
-    /** A running member's answer to an inquiry. A leader adds its log. */
-    record Report(long nonce, Generation generation, int term, Rejoin.@Nullable Copy copy) implements PeerMessage {}
+    /** A running member's answer to an inquiry. A leader adds its log, and the answers that it has fetched for the asker. */
+    record Report(long nonce, Generation generation, int term, Rejoin.@Nullable Copy copy, List<Rejoin.Answer> relayed)
+            implements PeerMessage {}
 
     /**
      * A founder asks the receiver to stop for a new generation.
@@ -59,6 +60,7 @@ public sealed interface PeerMessage {
      * @param state null unless it is after the position in the claim
      * @param record when asked again, the newest that the sender could read in an archive which it cannot write to
      * @param outline of its log, beside the state. Release 0.6.0 gives none
+     * @param unclaimed the last generation that it has agreed to found without the archive, before this one. Release 0.7.0 gives 0
      */
     record Stopped(
             Generation generation,
@@ -67,7 +69,8 @@ public sealed interface PeerMessage {
             boolean blank,
             @Nullable Checkpoint state,
             @Nullable Checkpoint record,
-            @Nullable LogOutline outline)
+            @Nullable LogOutline outline,
+            int unclaimed)
             implements PeerMessage {}
 
     /**

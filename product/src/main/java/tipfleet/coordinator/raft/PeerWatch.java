@@ -58,6 +58,14 @@ final class PeerWatch {
         return recent;
     }
 
+    List<String> followersWithoutLeader(long nowNanos) {
+        return recent(nowNanos).entrySet().stream()
+                .filter(peer -> peer.getValue().role() == Role.FOLLOWER
+                        && !peer.getValue().hasLeader())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     private static long freshNanos(MemberStatus status) {
         return status.hasLeader() ? FRESH_NANOS : SlowDisks.stretch(FRESH_NANOS, status.slowestSyncNanos());
     }

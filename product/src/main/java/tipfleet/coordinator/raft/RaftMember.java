@@ -141,7 +141,12 @@ public final class RaftMember {
 
     /** For {@linkplain RestorePermit a minute at most}, lets this member found a generation from the archive although no member has a log. */
     public void restore() {
-        host.logThread().execute(lifecycle::restore);
+        host.logThread().execute(() -> lifecycle.restore(false));
+    }
+
+    /** The same, for a {@linkplain CloneIds clone} of a fleet that goes on. */
+    public void restoreAsClone() {
+        host.logThread().execute(() -> lifecycle.restore(true));
     }
 
     /** Asks the archive whether this member lacks the fleet's last restore, as an old host or an empty folder does. */
@@ -190,6 +195,11 @@ public final class RaftMember {
     public void learn(StartNumbers heard) {
         numbers.learn(heard);
         enqueue(lifecycle::advance);
+    }
+
+    /** A peer has found another process at this member's address, which has that start number and runs Raft. */
+    public void succeededBy(long startNumber) {
+        enqueue(() -> lifecycle.succeededBy(startNumber));
     }
 
     public Group group() {

@@ -45,6 +45,8 @@ final class Recovery {
     private final RestorePermit restorePermit;
     private final ArchiveProbe archiveProbe;
     private final Runnable onArchiveReply;
+    private final RivalWatch rivals = new RivalWatch();
+
     private long nonce;
     private Rejoin rejoin;
     private @Nullable Generation stoppedFor;
@@ -181,6 +183,9 @@ final class Recovery {
                 abandon(reason);
             }
             case Founding.Seeded seeded -> {
+                if (!seeded.checked()) {
+                    log.storeUnclaimed(generation.number());
+                }
                 log.seed(generation.number(), seeded.seed());
                 LOG.info("founded generation {} from {}, at {}", generation.number(), seeded.source(), log.position());
                 return Optional.of(new Entrance(generation, seeded.checked(), seeded.invitations()));
@@ -201,8 +206,10 @@ final class Recovery {
         LOG.info("claiming generation {}", number);
         founding = new Founding(
                 member,
-                new Stopped(generation, false, nonce, log.isBlank(), null, null, log.outlineFrom(0)),
+                new Stopped(generation, false, nonce, log.isBlank(), null, null, log.outlineFrom(0), log.unclaimed()),
                 state(),
+                restorePermit,
+                rivals,
                 onArchiveReply);
         founding.ask(restorePermit.isValid());
     }
@@ -221,11 +228,23 @@ final class Recovery {
             timer.holdOffUntil(founderSilentAtNanos);
             Checkpoint state = log.position().isAfter(claim.have()) ? state() : null;
             Checkpoint record = claim.again() ? archiveProbe.record() : null;
+            int unclaimed = log.unclaimed() == generation.number() ? 0 : log.unclaimed();
+            if (claim.again()) {
+                log.storeUnclaimed(generation.number());
+            }
             LogOutline outline = state == null ? null : log.outlineFrom(0);
             member.sender()
                     .send(
                             founder,
-                            new Stopped(generation, claim.again(), nonce, log.isBlank(), state, record, outline));
+                            new Stopped(
+                                    generation,
+                                    claim.again(),
+                                    nonce,
+                                    log.isBlank(),
+                                    state,
+                                    record,
+                                    outline,
+                                    unclaimed));
         } else if (founding != null
                 && founding.generation().number() == generation.number()
                 && member.group().self().compareTo(founder) < 0) {

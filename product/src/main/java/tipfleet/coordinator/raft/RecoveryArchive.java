@@ -32,7 +32,14 @@ public interface RecoveryArchive {
      * Gives the highest number in any other claim, and then stores this one, unless that is higher. So the claims of one archive
      * are in the order in which their generations ran, whatever the dates. A claim of number 0 is always stored.
      */
-    CompletableFuture<Integer> writeClaim(Generation claim);
+    CompletableFuture<Integer> writeClaim(Generation claim, Claimants claimants);
+
+    default CompletableFuture<Integer> writeClaim(Generation claim) {
+        return writeClaim(claim, Claimants.NONE);
+    }
+
+    /** Those of the highest claim, or none if it does not say. */
+    CompletableFuture<Claimants> lastClaimants();
 
     CompletableFuture<Boolean> hasClaim(int number);
 

@@ -17,6 +17,9 @@ import tipfleet.protocol.Terms;
  *
  * <p>Only answers that repeat this attempt's nonce count. Say A and C answer, then all three stop for a claim, and A
  * and B serve a later tip in a new generation. On the old answers, B could go back to C in the old one.
+ *
+ * <p>A peer may be out of this member's reach and within the leader's. So the leader repeats an inquiry that its log has not satisfied, and
+ * passes the answers on.
  */
 final class Rejoin {
     /** A leader's log, with the generation and term that it leads. */
@@ -26,7 +29,8 @@ final class Rejoin {
         }
     }
 
-    private record Answer(long startNumber, Generation generation, int term) {}
+    /** What one process has said of itself since this attempt began. */
+    record Answer(String peer, long startNumber, Generation generation, int term) {}
 
     private final Group group;
     private final StartNumberTable numbers;
@@ -50,7 +54,8 @@ final class Rejoin {
         if (report.nonce() != nonce) {
             return;
         }
-        answers.put(peer, new Answer(startNumber, report.generation(), report.term()));
+        answers.put(peer, new Answer(peer, startNumber, report.generation(), report.term()));
+        report.relayed().forEach(answer -> answers.put(answer.peer(), answer));
         if (report.copy() != null) {
             copy = report.copy();
             leader = peer;
@@ -64,10 +69,8 @@ final class Rejoin {
         if (held == null || !numbers.isCurrent(leader, leadersStartNumber)) {
             return Optional.empty();
         }
-        long vouching = answers.entrySet().stream()
-                .filter(answer ->
-                        numbers.isCurrent(answer.getKey(), answer.getValue().startNumber()))
-                .map(Map.Entry::getValue)
+        long vouching = answers.values().stream()
+                .filter(answer -> numbers.isCurrent(answer.peer(), answer.startNumber()))
                 .filter(answer -> answer.generation().equals(held.generation()) && answer.term() <= held.term())
                 .count();
         return vouching >= group.majority() ? Optional.of(held) : Optional.empty();

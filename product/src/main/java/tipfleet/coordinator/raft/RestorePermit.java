@@ -21,13 +21,15 @@ final class RestorePermit {
     private final LongSupplier nanos;
     private long grantedAtNanos;
     private boolean granted;
+    private boolean forClone;
     private @Nullable String refusal;
 
     RestorePermit(LongSupplier nanos) {
         this.nanos = nanos;
     }
 
-    void grant() {
+    void grant(boolean clone) {
+        forClone = clone;
         granted = true;
         grantedAtNanos = nanos.getAsLong();
         refusal = null;
@@ -44,6 +46,10 @@ final class RestorePermit {
 
     boolean isValid() {
         return granted && nanos.getAsLong() - grantedAtNanos < (refusal == null ? VALID_NANOS : VALID_IF_REFUSED_NANOS);
+    }
+
+    boolean isForClone() {
+        return forClone;
     }
 
     Optional<String> refusal() {

@@ -53,6 +53,13 @@ final class TransferPolicy {
         Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
         // A follower that hears no leader names an old tip, so a front that reaches it and one other proves nothing.
         Predicate<MemberStatus> outlinks = peer -> peer.linkedPeers() > own.linkedPeers() && reachesEnough(peer, own);
+        // If that follower has told a peer so, it is alive, and nothing needs to be waited out.
+        Predicate<MemberStatus> bridges =
+                peer -> peer.slowPeers().size() < own.slowPeers().size()
+                        && peer.leaderless().stream()
+                                .anyMatch(cut -> own.slowPeers().contains(cut)
+                                        && !peer.slowPeers().contains(cut))
+                        && reachesEnough(peer, own);
         Predicate<MemberStatus> couldRecord = peer -> own.hasArchiveTrouble()
                 && (own.archiveTrouble() != null
                         ? peer.reachesArchive()
@@ -77,6 +84,8 @@ final class TransferPolicy {
             return dwarfs;
         } else if (isExceeded) {
             return exceeds;
+        } else if (peers.stream().anyMatch(bridges)) {
+            return bridges;
         } else if (isOutlinked) {
             return outlinks;
         } else if (isAlone) {

@@ -17,6 +17,7 @@ import tipfleet.runtime.os.FleetId;
 /** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
 public final class AdminClient {
     public static final String REPLICAS_BEHIND = "replicas_behind";
+    public static final String MAY_BE_ALIVE = "nodes_may_be_alive";
 
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
@@ -87,11 +88,20 @@ public final class AdminClient {
     }
 
     /** Lets every node that can be reached found a generation from the archive, although none has a log. */
-    public void restore() throws IOException, InterruptedException {
+    public void restore(RestoreWord word) throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
-            var _ = attempt(
-                    node, at -> api.post(at.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT), failures);
+            try {
+                var _ = attempt(
+                        node,
+                        at -> api.post(at.resolve("/v1/restore" + word.query), Map.of(), Map.class, CHANGE_TIMEOUT),
+                        failures);
+            } catch (ApiException e) {
+                // Once one node has found no survivor, the restore is under way.
+                if (!e.code().equals(MAY_BE_ALIVE) || failures.size() == nodes.indexOf(node)) {
+                    throw e;
+                }
+            }
         }
         if (failures.size() == nodes.size()) {
             throw noAnswer(failures);
@@ -129,6 +139,19 @@ public final class AdminClient {
 
     private static IOException noAnswer(List<String> failures) {
         return new IOException("no coordinator could answer: " + String.join("; ", failures));
+    }
+
+    /** What the operator says of the coordinator nodes that a restore leaves out. */
+    public enum RestoreWord {
+        NONE(""),
+        THEY_ARE_DEAD("?force=true"),
+        THIS_IS_A_CLONE("?clone=true");
+
+        private final String query;
+
+        RestoreWord(String query) {
+            this.query = query;
+        }
     }
 
     /** The answer of {@code GET /v1/identity}. */

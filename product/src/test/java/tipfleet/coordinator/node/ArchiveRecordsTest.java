@@ -7,6 +7,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.raft.Checkpoint;
+import tipfleet.coordinator.raft.Claimants;
 import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.Lineage;
 import tipfleet.coordinator.raft.Lineage.Point;
@@ -32,6 +34,7 @@ import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.coordinator.raft.ReplicaChain;
+import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
@@ -84,6 +87,22 @@ class ArchiveRecordsTest {
 
         records.writeClaim(new Generation(7, 2)).join();
         assertThat(list(LogPosition.START).highestRival()).isEqualTo(7);
+    }
+
+    @Test
+    void theHighestClaimNamesItsClaimantsAlsoAfterALeaderHasRepeatedIt() throws IOException {
+        archive.put(
+                ArchiveKeys.claim(4, "0".repeat(16)),
+                "tipfleet claim, version 1".getBytes(StandardCharsets.UTF_8),
+                TIMEOUT);
+        assertThat(records.lastClaimants()).isCompletedWithValue(Claimants.NONE);
+        Claimants claimants =
+                new Claimants(StartNumbers.NONE.with("c", 9), StartNumbers.NONE.with("b", 3), List.of(5L));
+
+        records.writeClaim(OWN, claimants).join();
+        records.writeClaim(OWN).join();
+
+        assertThat(records.lastClaimants()).isCompletedWithValue(claimants);
     }
 
     @Test

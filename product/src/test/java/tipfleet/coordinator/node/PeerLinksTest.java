@@ -291,7 +291,8 @@ class PeerLinksTest {
                     false,
                     own.version(),
                     null,
-                    0);
+                    0,
+                    List.of());
             return new Envelope(0, 0, StartNumbers.NONE, null, new PeerMessage.Hello(status));
         }
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.testing.KnownIssue;
 
 /** All times here are simulated. */
 class FailoverTest {
@@ -81,7 +80,7 @@ class FailoverTest {
 
         long waitedMillis = cluster.await("it applies a commit", 10_000, () -> cutOff.client().state > before);
 
-        KnownIssue.shows(() -> assertThat(waitedMillis).isLessThan(1000));
+        assertThat(waitedMillis).isLessThan(1000);
     }
 
     private static SimulatedMachine cutTheFirstFollowerFromTheLeader(SimulatedCluster cluster) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.raft.MemberStatus.Role;
 import tipfleet.protocol.Terms;
-import tipfleet.testing.KnownIssue;
 
 /** Restarts and old disks. The cluster's history fails any run in which a later leader lacks an owed command. */
 class RecoveryTest {
@@ -227,7 +226,7 @@ class RecoveryTest {
         assertThat(generationOfLeader(cluster)).isGreaterThan(before);
     }
 
-    /** The lost history has far more entries and terms than the one that replaced it. */
+    /** The lost history has far more entries and terms than the one that replaced it. Both have served, so the operator must choose. */
     @Test
     void backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
@@ -246,6 +245,10 @@ class RecoveryTest {
         cluster.run(500);
 
         restartAll(cluster, lost);
+        cluster.run(10_000);
+        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
+        cluster.machines.forEach(machine -> machine.member().restore());
+        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
 
         Set<SimulatedMachine> led = new HashSet<>();
         for (int turn = 0; turn < 100 && led.size() < cluster.machines.size(); turn++) {
@@ -419,7 +422,7 @@ class RecoveryTest {
 
         long waitedMillis = cluster.awaitProgress(60_000);
 
-        KnownIssue.shows(() -> assertThat(waitedMillis).isLessThan(5000 + FOUNDING_MILLIS));
+        assertThat(waitedMillis).isLessThan(5000 + FOUNDING_MILLIS);
     }
 
     @Test
@@ -444,7 +447,7 @@ class RecoveryTest {
 
         cluster.await("it votes", 3000 + FOUNDING_MILLIS, restarted::votes);
         cluster.run(30_000);
-        assertThat(cluster.archive.foundings()).isEqualTo(2);
+        assertThat(cluster.archive.foundings()).isEqualTo(1);
     }
 
     @Test
@@ -452,9 +455,20 @@ class RecoveryTest {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
 
         SimulatedMachine restarted = restartTheLastFollowerCutFromTheFirst(cluster);
-        cluster.run(30_000);
+        cluster.await("it votes", 1000, restarted::votes);
+        assertThat(cluster.history.termsLed).hasSize(1);
+    }
 
-        KnownIssue.shows(() -> assertThat(restarted.votes()).as("it votes").isTrue());
+    @Test
+    void theLeaderVouchesForNobodyWhoHasNotAnsweredIt() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        cluster.drop = (from, to, message) -> from.equals(cutOff) && message instanceof PeerMessage.Report;
+
+        SimulatedMachine restarted = restartTheLastFollowerCutFromTheFirst(cluster);
+        cluster.run(2500);
+
+        assertThat(restarted.votes()).isFalse();
     }
 
     private static SimulatedMachine restartTheLastFollowerCutFromTheFirst(SimulatedCluster cluster) {

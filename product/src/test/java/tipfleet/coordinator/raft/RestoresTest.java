@@ -573,18 +573,47 @@ class RestoresTest {
         assertThat(a.member().restores()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theFleetGoesOnBesideAClonesReplica(boolean madeByRestore) {
-        Clone clone = madeByRestore ? rehearseARestore() : cloneEveryDisk();
+    @Test
+    void theFleetGoesOnBesideTheNodeOfADeclaredCloneThoughAnotherIsDown() {
+        Clone clone = declareAClone();
+        long served = a.client().state;
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+
+        c.disk = clone.disk();
+        List.of(a, c).forEach(SimulatedMachine::start);
+
+        assertProgressFrom(served);
+        assertThat(cluster.leader().client().restores).isEmpty();
+    }
+
+    @Test
+    void aDeclaredCloneRecoversLikeAnyFleet() {
+        cluster.allowOldDisks();
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        old.forEach(machine -> machine.disk = new byte[0]);
+        restoreAsClone(old);
+        cluster.awaitProgress(7500);
+
+        assertKeptThroughARestartOf(old);
+        cluster.archive.refusesRecords = true;
+        cluster.run(100);
+        cluster.archive.deleteRecords();
+        assertKeptThroughARestartOf(old);
+    }
+
+    @Test
+    void theFleetGoesOnBesideTheReplicaOfADeclaredClone() {
+        Clone clone = declareAClone();
         long served = cluster.leader().client().state;
         old.forEach(SimulatedMachine::crash);
         old.forEach(SimulatedMachine::start);
 
         offerFor8Seconds(clone.chain(), old);
 
-        KnownIssue.shows(() -> assertThat(old)
-                .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served)));
+        assertThat(old)
+                .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served));
     }
 
     @Test
@@ -598,8 +627,50 @@ class RestoresTest {
         old.forEach(SimulatedMachine::start);
         cluster.run(8000);
 
-        KnownIssue.shows(() -> assertThat(List.of(a, b))
-                .noneMatch(machine -> cluster.history.contains(machine.client().state, foreign)));
+        assertThat(List.of(a, b)).noneMatch(machine -> cluster.history.contains(machine.client().state, foreign));
+        assertThat(old)
+                .anyMatch(machine ->
+                        machine.member().obstacle().orElseThrow().contains("the log of c2 is of generation"));
+        c.crash();
+        cluster.awaitProgress(10_000);
+        assertThat(cluster.history.contains(cluster.leader().client().state, foreign))
+                .isFalse();
+    }
+
+    /** The founder hears the same if that replica is the fleet's, and the archive and every disk have gone back. */
+    @Test
+    void norDoesItFromThatClonesReplicaUntilTheOperatorRestores() {
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(500);
+        Clone clone = cloneEveryDisk();
+
+        old.forEach(SimulatedMachine::start);
+        offerFor8Seconds(clone.chain(), old);
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+
+        old.forEach(machine -> machine.member().restore());
+        offerFor8Seconds(clone.chain(), old);
+        assertProgressFrom(CheckingListener.number(clone.chain().chain()));
+    }
+
+    @Test
+    void aGenerationThatWasFoundedWithoutTheArchiveIsNotTakenForAClones() {
+        cluster.allowOldDisks();
+        cluster.archive.readOnly = true;
+        cluster.drop = (from, to, message) ->
+                to.equals(c) && (message instanceof PeerMessage.Seed || message instanceof PeerMessage.Report);
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.awaitProgress(15_000);
+        cluster.run(200);
+        long committed = a.client().state;
+        old.forEach(SimulatedMachine::crash);
+
+        cluster.archive.readOnly = false;
+        cluster.drop = (from, to, message) -> false;
+        List.of(a, c).forEach(SimulatedMachine::start);
+
+        assertProgressFrom(committed);
     }
 
     /** The clone then has every tip of the fleet's, and only its restore tells it from a later state. */
@@ -931,7 +1002,9 @@ class RestoresTest {
         }
 
         assertThat(successor.votes()).isTrue();
-        KnownIssue.shows(() -> assertThat(a.client().replaced).isTrue());
+        a.member().succeededBy(b.member().startNumbers().of(a.name()));
+        cluster.run(10);
+        assertThat(a.client().replaced).isTrue();
     }
 
     @Test
@@ -966,6 +1039,15 @@ class RestoresTest {
 
     private Clone rehearseARestore() {
         return runAClone(clones -> restore(clones, 0));
+    }
+
+    private Clone declareAClone() {
+        return runAClone(RestoresTest::restoreAsClone);
+    }
+
+    private static void restoreAsClone(List<SimulatedMachine> machines) {
+        machines.forEach(SimulatedMachine::start);
+        machines.forEach(machine -> machine.member().restoreAsClone());
     }
 
     private Clone cloneEveryDisk() {

@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.testing.KnownIssue;
 
 /** Generations that no founding has stopped. */
 class RivalsTest {
@@ -52,9 +51,39 @@ class RivalsTest {
         foundAndVanish(old);
         cluster.run(8000);
 
-        KnownIssue.shows(() -> assertThat(live)
-                .filteredOn(SimulatedMachine::votes)
-                .allMatch(machine -> cluster.history.contains(machine.client().state, served)));
+        assertThat(live)
+                .noneMatch(SimulatedMachine::votes)
+                .anyMatch(machine -> machine.member().obstacle().orElseThrow().contains("two histories"));
+        live.forEach(SimulatedMachine::crash);
+        live.forEach(SimulatedMachine::start);
+        cluster.run(8000);
+        assertThat(live).noneMatch(SimulatedMachine::votes);
+
+        cluster.archive.deleteRecords();
+        cluster.history.owesNothing = true;
+        cluster.awaitProgress(10_000);
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
+    }
+
+    @Test
+    void ifTheyHaveChosenNoTipTheFleetGoesOnByItself() {
+        cluster.history.hasRivals = true;
+        cluster.archive.refusesRecords = true;
+        cluster.run(400);
+        long served = cluster.leader().client().state;
+        int rival = a.member().status().generationNumber() + 1;
+
+        var _ = cluster.archive.writeClaim(new Generation(rival, 1));
+        cluster.archive.land(new Checkpoint(
+                new LogPosition(rival, 2, 2), cluster.archive.newest().state()));
+        cluster.run(100);
+        cluster.archive.refusesRecords = false;
+        cluster.run(8000);
+
+        assertThat(cluster.archive.newestPosition().generation()).isGreaterThan(rival);
+        assertThat(cluster.machines)
+                .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served));
     }
 
     private void foundAndVanish(List<SimulatedMachine> old) {
@@ -142,20 +171,40 @@ class RivalsTest {
         assertThat(far).noneMatch(machine -> machine.client().leads());
     }
 
-    /** Nothing says which side is meant, so each ends the other's generations. */
     @Test
-    void withNoMoveBothSidesRefuseAndSayWhyUntilOneIsStopped() {
+    void withNoMoveTheSideOfTheOlderProcessRefusesAndSaysWhyUntilTheOtherHasBeenSilentForAMinute() {
         List<SimulatedMachine> far =
                 List.of(cluster.leader(), cluster.followers().getLast());
         startATwinBeyondACutFrom(far);
 
         cluster.run(10_000);
 
-        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
-        assertThat(cluster.machines)
-                .anyMatch(machine -> machine.member().obstacle().orElseThrow().contains("stop one side"));
-        far.forEach(SimulatedMachine::crash);
-        cluster.awaitProgress(5000);
+        assertThat(far)
+                .noneMatch(SimulatedMachine::votes)
+                .anyMatch(machine -> machine.member()
+                        .obstacle()
+                        .orElseThrow()
+                        .contains(
+                                "a later process with the name " + far.getLast().name()));
+        long foundings = cluster.archive.foundings();
+        cluster.run(90_000);
+        assertThat(cluster.archive.foundings()).isEqualTo(foundings);
+
+        cluster.machines.stream().filter(machine -> !far.contains(machine)).forEach(SimulatedMachine::crash);
+        cluster.await("that side leads", 70_000, () -> cluster.findLeader().isPresent());
+    }
+
+    @Test
+    void whenThatCutHealsTheOlderProcessStopsAndItsPeerRejoins() {
+        List<SimulatedMachine> far =
+                List.of(cluster.leader(), cluster.followers().getLast());
+        startATwinBeyondACutFrom(far);
+        cluster.run(10_000);
+
+        cluster.drop = (from, to, message) -> false;
+
+        cluster.await(
+                "they have", 2000, () -> far.getFirst().votes() && far.getLast().client().replaced);
     }
 
     @Test
@@ -169,7 +218,7 @@ class RivalsTest {
             led.add(cluster.findLeader().isPresent());
         }
 
-        KnownIssue.shows(() -> assertThat(led).as("a leader, each second").containsOnly(true));
+        assertThat(led).as("a leader, each second").containsOnly(true);
     }
 
     /** Returns once the near side has stored a record. No block reaches the far side. */

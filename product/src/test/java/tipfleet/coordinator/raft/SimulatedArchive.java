@@ -1,8 +1,10 @@
 package tipfleet.coordinator.raft;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -39,6 +41,7 @@ public class SimulatedArchive implements RecoveryArchive {
     private final ObjLongConsumer<Runnable> after;
     private final Random random;
     private final Set<Generation> claims = new HashSet<>();
+    private final Map<Generation, Claimants> claimants = new HashMap<>();
     private Checkpoint newest;
     private Checkpoint damaged;
 
@@ -66,15 +69,25 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     @Override
-    public CompletableFuture<Integer> writeClaim(Generation claim) {
+    public CompletableFuture<Integer> writeClaim(Generation claim, Claimants by) {
         claimCalls++;
         return write(() -> {
             int rival = highestRival(claim);
             if (claim.number() == 0 || rival <= claim.number()) {
                 claims.add(claim);
+                claimants.putIfAbsent(claim, by);
             }
             return rival;
         });
+    }
+
+    /** It is only ever asked beside the newest record, which takes the time, and fails, for both. */
+    @Override
+    public CompletableFuture<Claimants> lastClaimants() {
+        return CompletableFuture.completedFuture(claims.stream()
+                .reduce((one, other) -> one.isAfter(other) ? one : other)
+                .map(claimants::get)
+                .orElse(Claimants.NONE));
     }
 
     private int highestRival(Generation own) {

@@ -197,7 +197,7 @@ final class SimulatedCluster {
         Generation generation = generations.get(log.generation());
         if (generation != null) {
             Rejoin.Copy own = new Rejoin.Copy(generation, log.term(), log.seedPosition(), log.image());
-            deliver(peer, asker, question.carrying(new Report(nonce, generation, log.term(), own)));
+            deliver(peer, asker, question.carrying(new Report(nonce, generation, log.term(), own, List.of())));
         }
     }
 

@@ -32,18 +32,35 @@ class AdminClientTest {
     void aRestoreGoesPastANodeThatLacksTheArchive() throws Exception {
         URI cutOff = node(false);
 
-        new AdminClient(api, List.of(node(true), cutOff, node(true))).restore();
+        new AdminClient(api, List.of(node(true), cutOff, node(true))).restore(AdminClient.RestoreWord.NONE);
 
         assertThat(permits).hasValue(2);
-        assertThatThrownBy(new AdminClient(api, List.of(cutOff))::restore)
+        assertThatThrownBy(() -> new AdminClient(api, List.of(cutOff)).restore(AdminClient.RestoreWord.NONE))
                 .hasMessageContaining(cutOff.getAuthority() + ": not mounted");
     }
 
+    @Test
+    void aNodeThatFindsASurvivorStopsARestoreOnlyIfNoOtherHasBegunIt() throws Exception {
+        URI wary = node(new ApiException(409, AdminClient.MAY_BE_ALIVE, "use --force"));
+
+        assertThatThrownBy(() -> new AdminClient(api, List.of(node(false), wary, node(true)))
+                        .restore(AdminClient.RestoreWord.NONE))
+                .hasMessage("use --force");
+        assertThat(permits).hasValue(0);
+
+        new AdminClient(api, List.of(node(true), wary, node(true))).restore(AdminClient.RestoreWord.NONE);
+        assertThat(permits).hasValue(2);
+    }
+
     private URI node(boolean hasArchive) {
+        return node(hasArchive ? null : new ApiException(503, "archive_away", "not mounted"));
+    }
+
+    private URI node(ApiException refusal) {
         ApiServer server = open.add(ApiServer.bind(Network.loopback(credentials), 0));
         server.route("POST", "/v1/restore", Set.of(), call -> {
-                    if (!hasArchive) {
-                        throw new ApiException(503, "archive_away", "not mounted");
+                    if (refusal != null) {
+                        throw refusal;
                     }
                     permits.incrementAndGet();
                     call.respondJson(200, Map.of());
