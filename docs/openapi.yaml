@@ -672,6 +672,32 @@ paths:
         '409': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/ledger/fork:
+    post:
+      operationId: reportFork
+      tags: [feed]
+      security: [token: []]
+      summary: Say that a branch which is still being staged is to replace the head
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [head, height, hash, parent]
+              properties:
+                head: {$ref: '#/components/schemas/Hash'}
+                height: {type: integer, format: int64, minimum: 0, description: "Like hash and parent, that of the branch's first block."}
+                hash: {$ref: '#/components/schemas/Hash'}
+                parent: {$ref: '#/components/schemas/Hash'}
+                current: {type: boolean, description: True if it is so even though that block has been the head before.}
+      responses:
+        '200': {description: "If that is a fork, clients are warned unless the tip follows within 30 s."}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/ledger/publisher:
     post:
       operationId: reportPublisher

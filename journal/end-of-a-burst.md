@@ -11,10 +11,30 @@ A fork that is posted with no `head` parameter ends when its publisher pauses. I
 | Ask that feed, and each that has been heard since; log the live ones for the next leader. Chosen | Holds in the model, and in 1,000 seeds of the simulation |
 
 Feeds send a heartbeat as soon as they learn of a post of the branch, so "heard since" is known before the 202 in all but a race of one message.
-The wait is cleared when the log accepts a post, not at its 202. The post holds the branch until it is answered, and a refusal is new trouble.
 
 **A wrong guess.** We thought that a wait could always be prolonged safely. But a lagging tip waits for a provisional branch, whose last block can get `too_far_ahead` until the tip moves. The old timer broke that cycle by serving half.
 Posts are now exempt from the limit meanwhile. Exempting only that branch left 2 of 1,000 seeds stuck. The exemption was first a rule of edition 3, and the simulation then stuck at feature level 1. The limit is a logged parameter, so the leader lifts it at any level.
 
-**Repeats.** A publisher may repeat a block because its answer was lost, or to poll. Our first rule let no repeat hold a branch once it was read, and every unread post hold it. A model that tested it [broke both halves](bugs/publishing/repeats-split-or-hold-burst.md).
-Now every post holds the branch. A block's third 202 shows polling, after which repeats hold it for 5 s more at most.
+## Which posts hold a branch
+
+The first rule let a publisher poll by posting, and took the log's acceptance of a post for its 202. It needed a count of each block's answers and four timestamps, and
+[three](bugs/publishing/repeats-split-or-hold-burst.md) [patches](bugs/publishing/polls-hide-next-post.md) each bred a bug. This replaced it:
+
+- A post holds the branch while its publisher may be waiting for it. If it fails, or its client leaves, that is its feed's trouble.
+- Only a 202 to a client that is still connected ends trouble. Each starts the pause again.
+- That 202 also overtakes the posts that began before it, unless they may bring more of the branch. So a hung disk holds nothing that went on elsewhere.
+
+`BurstModel` has two publishers, two feeds that stall, refuse and die, posts that are given up and register later, and elections: 188,510 states. It was written first, and found two holes in the design.
+A first block that was given up, and registered later, ended its branch; so a new block is its feed's trouble until a 202. And a feed that returned in mid-burst was unknown to the next leader; so the leader logs whom it waits for.
+The model has no delays on links. [A slow link](bugs/publishing/slow-link-splits-burst.md) was found on real processes.
+
+**Cost.** A publisher that repeats a block more often than every 1.5 s holds its own branch, with the warning after 30 s. One that half-closes its connection waits 10 s.
+
+## What holds nothing
+
+The rule in the manual names these cases, and they stay.
+
+| Case | Why |
+| --- | --- |
+| The publisher turns to a feed that was cut off before the last 202 | The leader hears the same as when that feed is dead and the fork is whole. To wait would hold every shorter fork for as long as any feed is down |
+| It repeats one block while the next is refused, and is then silent for 1.5 s | A repeat's 202 ends the wait. A publisher that retries after 1 s, as `Retry-After` says, or that polls faster than the pause, is never silent for so long |

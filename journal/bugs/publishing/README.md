@@ -4,7 +4,12 @@
 
 **Usual causes:** The ledger's state was inferred from a post that did not state it, and a late post looked like a new one.
 
-- [A feed's bad disk hides some forks, and revives the warning of another (open)](bad-disk-and-fork-warnings.md)
+- [A feed's bad disk hid some forks, and revived the warning of another](bad-disk-and-fork-warnings.md)
+- [A feed with a slow link to the leader split a burst](slow-link-splits-burst.md)
+- [The fleet asked for the repeat that split a burst](asked-for-repeat-splits-burst.md)
+- [The tip stood while no replica reached the feed in use](unreachable-feed-stops-tip.md)
+- [An operator's permit took a branch that the ledger had left](permit-takes-left-branch.md)
+- [A rewind's last post could get the 409 of an old check](stale-check-refuses-branch.md)
 - [Polls at one feed hid a burst's next post there](polls-hide-next-post.md)
 - [A block that had got 202 was lost with its feed's disk, and `publish` did not post it again](accepted-block-lost.md)
 - [`publish -` ended a branch while its next block was half read](branch-cut-while-block-arrives.md)

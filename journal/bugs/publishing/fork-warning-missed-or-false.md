@@ -6,6 +6,6 @@ Found by a model that tested the fixes of forks before their release. A fork who
 
 **Fix.** Heartbeats offer a post that has hung for 5 s. A deep one is offered once its trace shows a fork, or if it cannot be stored or traced.
 
-**What stays.** A branch that fails while it is being staged raises nothing, since a staged block may be only a rival. Its publisher gets the error.
+[More cases](bad-disk-and-fork-warnings.md) were found later.
 
-**Test.** `ArrivalsTest.aForkWhosePostHangsIsOffered`. The false warning has no test in the suite, since showing its absence takes 30 s.
+**Test.** `ArrivalsTest.aForkWhosePostHangsIsOfferedWithItsAge`. The false warning has no test in the suite, since showing its absence takes 30 s.

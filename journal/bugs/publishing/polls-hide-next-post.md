@@ -6,10 +6,9 @@ Found by a model that tried to break [the new end of a burst](../../end-of-a-bur
 
 **Cause.** While a block is polled, a post that begins late holds no branch. "Late" went by that feed's own last 202, which was long past.
 
-**Fix.** It also goes by the branch's last new block, through any feed. Polls may hold a finished burst for up to 5 s more.
+**A first fix** also went by the branch's last new block. The same model then split a burst with two stalled disks: the publisher gave a block up at one feed and waited at another, and the first feed's copy registered.
+The second took its own post for the abandoned one. It also split one by polling a block while the next was refused, since a third 202 started no pause.
 
-**Left open.** A poll of the branch counts as the repeat that ends a feed's trouble. So a publisher that polls one block while the next is refused can still split its burst.
-The same model split one with two stalled disks: the publisher gave a block up at one feed and waited at another, and the first feed's copy registered. The second then took its own post for the abandoned one.
-0.7.0 kept that burst whole, but only because any hung post held a branch for ever. To tell the two apart, a feed must know whether its 202 was read.
+**Fix.** [The rule was replaced](../../end-of-a-burst.md#which-posts-hold-a-branch). Polls are ordinary posts, and only a post that began later overtakes another.
 
-**Test.** `ArrivalsTest.pollsHereDoNotHideAPostThatContinuesABranchFromAnotherFeed`.
+**Tests.** `ArrivalsTest`, `CoordinatorTest.every202StartsThePauseAgain` and `aRegistrationWithNo202EndsNoTrouble`, and `BurstModel`.

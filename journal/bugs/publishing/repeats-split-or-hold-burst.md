@@ -6,4 +6,4 @@ Found by a model that tested the fixes of forks before their release. Both came 
 
 **Fix.** Every post holds the branch, and a block's first two 202s start the pause. The limit on late posts is back, but only once a block is polled.
 
-**Tests.** `ArrivalsTest.aRepeatThatWaitsForTheDiskHoldsItUntilAnotherFeedTakesThatBlock` and `aSlowPostHoldsItButAStreamOfRepeatsDoesNot`.
+That [bred another bug](polls-hide-next-post.md), whose fix and tests replaced it.

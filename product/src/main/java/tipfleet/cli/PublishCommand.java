@@ -95,16 +95,17 @@ final class PublishCommand implements Callable<Integer> {
                         publisher.finishBranch();
                     }
                 }
-                case Input.Next(BlockJson.Exported next, long _) -> {
+                case Input.Next(BlockJson.Exported next, long _, Instant came, long pipeNanos) -> {
                     if (postedAlready == 0) {
                         postedAlready = publisher.publishSome(Stream.concat(Stream.of(next), in.waiting().stream())
                                 .toList());
                     }
                     postedAlready--;
-                    if (mayBeLive && times.endsFork(next.block().header(), publisher.holdsBlockBack(), Instant.now())) {
+                    boolean madeLater = times.endsFork(next.block().header(), publisher.holdsBlockBack(), came);
+                    if (mayBeLive
+                            && end.blockCame(publisher.hasOutgrownHead(), madeLater, pipeNanos, System.nanoTime())) {
                         publisher.finishBranch();
                     }
-                    end.blockCame(publisher.hasOutgrownHead(), System.nanoTime());
                     blocks++;
                     if (!mayBeLive && System.nanoTime() - shownNanos >= PROGRESS_INTERVAL.toNanos()) {
                         shownNanos = System.nanoTime();

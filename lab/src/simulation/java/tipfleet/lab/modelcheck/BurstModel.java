@@ -1,129 +1,220 @@
 package tipfleet.lab.modelcheck;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
- * When the leader may end a provisional branch. A publisher that never pauses posts {@link #BLOCKS} blocks, each through either of two
- * feeds. Feeds refuse, fall silent and return, and the leader may be replaced.
+ * When the leader may end a provisional branch. Two publishers that never pause post the same {@link #BLOCKS} blocks, each through either
+ * of two feeds. Feeds stall, refuse, fall silent and return, and the leader may be replaced. A publisher may give a stalled post up, which
+ * its feed can still register later.
  *
- * <p>The publisher reaches a feed that is well before any timer runs out, and turns to no feed that was away at its last 202. So the
- * timer can fire only while a post is open, or the publisher waits for a feed that has refused it or is away.
- *
- * @param at the feed that the publisher is using
- * @param away a bit for each feed, as in the other sets
- * @param logged the feeds that were live at the last post
+ * <p>After a 202, a publisher begins its next post before any timer runs out, and not at a feed that was away at that 202. After a
+ * failure it may wait for longer than the pause, but not for 10 s. A feed that returns is logged before it fails again. Sets of
+ * feeds are bits.
  */
-record BurstModel(
-        Flaw flaw,
-        int registered,
-        int accepted,
-        Post post,
-        int at,
-        int away,
-        int watched,
-        int troubled,
-        int logged,
-        boolean ended)
-        implements StateExplorer.State<BurstModel> {
+final class BurstModel implements StateExplorer.State<BurstModel> {
     enum Flaw {
         NONE,
         SILENT_FEED_HOLDS_NOTHING,
         REFUSAL_HOLDS_NOTHING,
         ONLY_THE_LAST_FEED_IS_WATCHED,
         FEEDS_ARE_NOT_LOGGED,
-        EARLIER_TROUBLE_HOLDS
+        EARLIER_TROUBLE_HOLDS,
+        HUNG_POST_HOLDS_FOR_EVER,
+        REGISTRATION_COUNTS_AS_202,
+        UNREAD_202_COUNTS,
+        REGISTRATION_FORGETS_LOGGED_FEEDS
     }
 
-    enum Post {
-        DUE,
-        OPEN,
-        REGISTERED,
-        REFUSED
-    }
+    /** @param publisher {@link #NOBODY} once it has been given up */
+    private record Post(int publisher, int block, int feed, boolean registered, boolean overtaken) {}
 
     private static final int BLOCKS = 3;
     private static final int BOTH = 3;
+    private static final int NOBODY = 2;
 
-    static BurstModel initial(Flaw flaw) {
-        return new BurstModel(flaw, 0, 0, Post.DUE, 1, 0, 0, 0, 0, false);
+    private final Flaw flaw;
+
+    /** In the order in which they began. */
+    private final List<Post> open = new ArrayList<>();
+
+    private int[] accepted = new int[2];
+    private int registered;
+    private int away;
+    private int watched;
+    private int troubled;
+    private int logged;
+    private boolean ended;
+    private String broken;
+
+    BurstModel(Flaw flaw) {
+        this.flaw = flaw;
     }
 
     @Override
     public void steps(BiConsumer<String, BurstModel> next) {
-        boolean reached = (away & at) == 0;
+        if (ended) {
+            return;
+        }
         for (int feed : List.of(1, 2)) {
-            next.accept(
-                    "feed " + feed + " goes or returns", withFeeds(away ^ feed, watched, troubled | (watched & feed)));
-            if ((away & feed) == 0 && accepted < BLOCKS) {
-                next.accept(
-                        "a post begins at " + feed,
-                        withPost(accepted, Post.OPEN, feed).withFeeds(away, watched | feed, troubled));
-                if (reached && post == Post.REGISTERED) {
-                    int heard = flaw == Flaw.ONLY_THE_LAST_FEED_IS_WATCHED ? watched : watched | feed;
-                    int turn = (logged & feed) == 0 ? at : feed;
-                    next.accept(
-                            "202, and on to " + turn,
-                            withPost(accepted + 1, Post.DUE, turn).withFeeds(away, heard, troubled));
+            next.accept("feed " + feed + " goes or returns", after(model -> {
+                model.away ^= feed;
+                model.troubled |= watched & feed;
+                if (registered > 0) {
+                    model.watched |= away & feed;
+                    model.logged |= away & feed;
+                }
+            }));
+            for (int publisher : List.of(0, 1)) {
+                if (isDue(publisher) && ((away & feed) == 0 || (logged & feed) != 0)) {
+                    next.accept(publisher + " posts at " + feed, after(model -> model.begin(publisher, feed)));
                 }
             }
         }
-        boolean open = reached && (post == Post.OPEN || post == Post.REGISTERED);
-        if (open) {
-            int noted = flaw == Flaw.REFUSAL_HOLDS_NOTHING ? troubled : troubled | at;
-            next.accept("503", withPost(accepted, Post.REFUSED, at).withFeeds(away, watched | at, noted));
-            next.accept("the post is logged", log());
+        open.forEach(post -> stepsOf(post, next));
+        next.accept("another node leads", after(model -> {
+            model.watched = (flaw == Flaw.FEEDS_ARE_NOT_LOGGED ? 0 : logged) | live();
+            model.troubled = model.watched;
+        }));
+        if (!isDue(0) && !isDue(1)) {
+            next.accept("10 s pass", after(model -> model.troubled &= away));
         }
-        int inherited = (flaw == Flaw.FEEDS_ARE_NOT_LOGGED ? 0 : logged) | (BOTH & ~away);
-        next.accept("another node leads", withFeeds(away, inherited, inherited));
-        boolean aboutToPost = reached && accepted < BLOCKS && !open;
-        if (!aboutToPost) {
-            next.accept("10 s pass", withFeeds(away, watched, troubled & away));
-        }
-        int holding = flaw == Flaw.SILENT_FEED_HOLDS_NOTHING ? troubled & ~away : troubled;
-        // A feed that was away at the last post is beyond the promise.
-        if (registered > 0 && holding == 0 && !open && !(aboutToPost && post == Post.DUE) && (logged & at) != 0) {
-            next.accept(
-                    "the branch ends",
-                    new BurstModel(flaw, registered, accepted, post, at, away, watched, troubled, logged, true));
+        int holding = flaw == Flaw.SILENT_FEED_HOLDS_NOTHING ? troubled & live() : troubled;
+        if (registered > 0
+                && holding == 0
+                && open.stream().allMatch(post -> post.overtaken() || (post.feed() & away) != 0)) {
+            next.accept("the branch ends", after(model -> model.ended = true));
         }
     }
 
-    private BurstModel log() {
-        int live = BOTH & ~away;
-        return new BurstModel(
-                flaw,
-                accepted + 1,
-                accepted,
-                Post.REGISTERED,
-                at,
-                away,
-                flaw == Flaw.ONLY_THE_LAST_FEED_IS_WATCHED ? at : live,
-                flaw == Flaw.EARLIER_TROUBLE_HOLDS ? away : 0,
-                live,
-                ended);
+    private void stepsOf(Post post, BiConsumer<String, BurstModel> next) {
+        boolean awaited = post.publisher() != NOBODY;
+        if (awaited && open.stream().noneMatch(other -> other.publisher() == NOBODY)) {
+            next.accept(post + " is given up", after(model -> {
+                model.fail(post);
+                model.open.set(
+                        open.indexOf(post), new Post(NOBODY, post.block(), post.feed(), post.registered(), true));
+            }));
+        }
+        next.accept(post + " gets 503", after(model -> {
+            model.fail(post);
+            model.open.remove(post);
+        }));
+        if ((away & post.feed()) != 0) {
+            return;
+        } else if (!post.registered()) {
+            // A feed that is away before the branch begins is beyond the promise.
+            if (registered > 0 || open.stream().allMatch(other -> (other.feed() & away) == 0)) {
+                next.accept(post + " is registered", after(model -> model.register(post)));
+            }
+            return;
+        }
+        for (int feed : List.of(1, 2)) {
+            if ((away & feed) == 0) {
+                next.accept(post + " gets 202, and the next goes to " + feed, after(model -> {
+                    if (awaited || flaw == Flaw.UNREAD_202_COUNTS) {
+                        model.answer(post);
+                    }
+                    model.open.remove(post);
+                    if (awaited && ++model.accepted[post.publisher()] < BLOCKS) {
+                        // The leader need not hear of it before that feed dies.
+                        model.open.add(new Post(post.publisher(), post.block() + 1, feed, false, false));
+                    }
+                }));
+            }
+        }
     }
 
-    private BurstModel withPost(int count, Post state, int feed) {
-        return new BurstModel(flaw, registered, count, state, feed, away, watched, troubled, logged, ended);
+    private void begin(int publisher, int feed) {
+        open.add(new Post(publisher, accepted[publisher] + 1, feed, false, false));
+        watched |= feed;
     }
 
-    private BurstModel withFeeds(int gone, int known, int holding) {
-        return new BurstModel(flaw, registered, accepted, post, at, gone, known, holding, logged, ended);
+    private void fail(Post post) {
+        if (!post.overtaken() && flaw != Flaw.REFUSAL_HOLDS_NOTHING) {
+            watched |= post.feed() & live();
+            troubled |= post.feed() & watched;
+        }
+    }
+
+    private void register(Post post) {
+        Post known = new Post(post.publisher(), post.block(), post.feed(), true, post.publisher() == NOBODY);
+        open.set(open.indexOf(post), known);
+        // A new block whose 202 nobody reads says nothing of its publisher's silence.
+        troubled |= post.block() > registered ? post.feed() : 0;
+        registered = Math.max(registered, post.block());
+        watched |= flaw == Flaw.ONLY_THE_LAST_FEED_IS_WATCHED ? post.feed() : live();
+        logged = live() | (flaw == Flaw.REGISTRATION_FORGETS_LOGGED_FEEDS ? 0 : logged);
+        if (flaw == Flaw.REGISTRATION_COUNTS_AS_202) {
+            answer(known);
+        }
+    }
+
+    /** The rule: a 202 ends the trouble that came before it, and overtakes the earlier posts that bring nothing more. */
+    private void answer(Post post) {
+        List<Post> earlier = open.subList(0, open.indexOf(post));
+        earlier.replaceAll(other -> other.block() > registered || flaw == Flaw.HUNG_POST_HOLDS_FOR_EVER
+                ? other
+                : new Post(other.publisher(), other.block(), other.feed(), other.registered(), true));
+        troubled = flaw == Flaw.EARLIER_TROUBLE_HOLDS ? troubled & away : 0;
+        watched = troubled | (flaw == Flaw.ONLY_THE_LAST_FEED_IS_WATCHED ? post.feed() : live());
+        logged = watched;
+        if (registered == BLOCKS && (troubled != 0 || !earlier.stream().allMatch(Post::overtaken))) {
+            broken = "trouble from before the last 202 holds a whole branch";
+        }
+    }
+
+    private boolean isDue(int publisher) {
+        return accepted[publisher] < BLOCKS && open.stream().noneMatch(post -> post.publisher() == publisher);
+    }
+
+    private int live() {
+        return BOTH & ~away;
+    }
+
+    private BurstModel after(Consumer<BurstModel> step) {
+        BurstModel copy = new BurstModel(flaw);
+        copy.open.addAll(open);
+        copy.accepted = accepted.clone();
+        copy.registered = registered;
+        copy.away = away;
+        copy.watched = watched;
+        copy.troubled = troubled;
+        copy.logged = logged;
+        step.accept(copy);
+        return copy;
     }
 
     @Override
     public Optional<String> violation() {
-        if (ended && registered < BLOCKS) {
-            return Optional.of("half of a burst is the head");
-        }
-        return (troubled & ~watched) == 0 ? Optional.empty() : Optional.of("a feed that left earlier holds the branch");
+        return ended && registered < BLOCKS ? Optional.of("half of a burst is the head") : Optional.ofNullable(broken);
     }
 
     @Override
     public long fingerprint() {
+        long posts = 0;
+        for (Post post : open) {
+            posts = StateExplorer.mix(
+                    posts,
+                    post.publisher(),
+                    post.block(),
+                    post.feed(),
+                    post.registered() ? 1 : 0,
+                    post.overtaken() ? 1 : 0);
+        }
         return StateExplorer.mix(
-                registered, accepted, post.name().hashCode(), at, away, watched, troubled, logged, ended ? 1 : 0);
+                posts,
+                accepted[0],
+                accepted[1],
+                registered,
+                away,
+                watched,
+                troubled,
+                logged,
+                ended ? 1 : 0,
+                broken == null ? 0 : 1);
     }
 }

@@ -22,6 +22,7 @@ import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.ToFeed;
 
 /** Makes blocks and forks, and registers them in order as a publisher and the feed would. */
@@ -229,15 +230,7 @@ final class Ledger {
             subscribe.run();
             heartbeat = () -> {
                 if (world.feedOutages == 0) {
-                    FromFeed held = new FromFeed.Heartbeat(
-                            all.reversed().stream()
-                                    .limit(256)
-                                    .map(BlockInfo::digest)
-                                    .toList(),
-                            null,
-                            List.of(),
-                            !isRegistered(),
-                            List.of());
+                    FromFeed held = heartbeat(null);
                     node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, held, node.clock()));
                 }
             };
@@ -259,6 +252,19 @@ final class Ledger {
         }
     }
 
+    /** Below level 2 it is a feed of release 0.7.0. */
+    private FromFeed heartbeat(Long acceptedAgeNanos) {
+        return new FromFeed.Heartbeat(
+                all.reversed().stream().limit(256).map(BlockInfo::digest).toList(),
+                null,
+                List.of(),
+                !isRegistered(),
+                List.of(),
+                world.raft.chain().level() < FeatureLevel.TWO
+                        ? null
+                        : new PostNews(acceptedAgeNanos, false, 0, null, null, List.of()));
+    }
+
     private PostTerms termsOf(BlockInfo block) {
         return returns.getOrDefault(block, isStaged(block) ? PostTerms.STAGED : usualTerms);
     }
@@ -267,7 +273,9 @@ final class Ledger {
         boolean overtaken = verdict == Verdict.HEAD_MOVED && returns.containsKey(unregistered.peek());
         switch (overtaken ? Verdict.KNOWN : verdict) {
             case REGISTERED, KNOWN -> {
-                unregistered.remove();
+                if (world.raft.chain().isOnProvisionalBranch(unregistered.remove()) && world.feedOutages == 0) {
+                    send.accept(heartbeat(0L));
+                }
                 register.run();
             }
             case TOO_FAR_AHEAD -> {}

@@ -39,7 +39,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.ForkReport;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
@@ -956,6 +958,84 @@ class FeedNodeTest {
 
         assertRefused(() -> client.publishBranch(branch, PostTerms.HEAD), 409, "fork_too_deep");
         assertThat(coordinator.alarms).hasValue(1);
+    }
+
+    @Test
+    void aFeedWhoseDiskFailsOffersAReturnAndADeepForkButNoOldBlockOrStagedRival() throws Exception {
+        List<Block> served = serve(8);
+        client.publish(blocks.child(served.get(6), 1));
+        LedgerView view = client.ledger();
+        Block deep = blocks.child(served.get(1), 1);
+        Block ofRewind = blocks.child(served.get(1), 1);
+        breakDisk();
+
+        for (ThrowingCallable post : List.<ThrowingCallable>of(
+                () -> client.publish(served.get(2)),
+                () -> client.restore(blocks.child(served.get(6), 1)),
+                () -> client.publish(
+                        served.getLast(), PostTerms.returning(view.head().hash(), view.headOrder())),
+                () -> client.publish(deep),
+                () -> new DeepBranch(client, view).add(List.of(ofRewind)))) {
+            assertThatThrownBy(post).hasMessageContaining("feed_disk");
+        }
+
+        awaitOffers(served.getLast(), deep, ofRewind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void aStreamReportsTheForkThatItCannotStageButAnOldBlockIsNone(int base) throws Exception {
+        List<Block> served = serve(8);
+        List<Block> branch = line(served.get(base), 2);
+        Block old = served.get(2);
+        client.reportFork(new ForkReport(served.getLast().hash(), old.height(), old.hash(), old.parent(), null));
+        breakDisk();
+
+        try (StreamPublisher stream =
+                new StreamPublisher(new FeedClient(api, url, Duration.ofSeconds(3)), false, _ -> {})) {
+            assertThatThrownBy(() -> {
+                        stream.publish(branch.getFirst());
+                        stream.publish(branch.getLast());
+                    })
+                    .hasMessageContaining("feed_disk");
+            awaitOffers(branch.getFirst());
+        }
+    }
+
+    @Test
+    void noPublisherIsAskedToRepeatABlockOfAProvisionalBranch() throws Exception {
+        Block rival = blocks.child(serve(3).get(1), 1);
+        client.publish(rival, PostTerms.PLAIN);
+        feed.close();
+        startFeed("wiped");
+
+        assertThat(client.ledger().missing()).isEmpty();
+        client.publish(blocks.child(rival, 1));
+        await().atMost(EVENTUALLY).until(() -> client.ledger().missing(), List.of(rival.hash())::equals);
+    }
+
+    @Test
+    void aLeaderThatIsHeardMayTakeLongerOverAPostThanAnElectionDoes() {
+        coordinator.losesAnswers = true;
+        Future<Receipt> posting = inBackground(() -> client.publish(blocks.child(first, 1)));
+        await().during(Registrar.PATIENCE.plusMillis(300)).until(() -> !posting.isDone());
+
+        coordinator.elect();
+
+        assertThat(posting).succeedsWithin(EVENTUALLY);
+    }
+
+    private void awaitOffers(Block... forks) {
+        await().atMost(EVENTUALLY)
+                .untilAsserted(() -> assertThat(coordinator.offeredForks)
+                        .containsExactlyInAnyOrderElementsOf(
+                                Stream.of(forks).map(Block::hash).toList()));
+    }
+
+    private void breakDisk() throws IOException {
+        for (String folder : List.of("blocks", "deep")) {
+            Files.move(data.resolve(folder), directory.resolve(folder));
+        }
     }
 
     @Test

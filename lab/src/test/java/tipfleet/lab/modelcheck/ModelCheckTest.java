@@ -49,7 +49,7 @@ class ModelCheckTest {
     @ParameterizedTest
     @EnumSource
     void burstsThroughFeedsThatFail(BurstModel.Flaw flaw) {
-        check("bursts, " + flaw, flaw == BurstModel.Flaw.NONE, BurstModel.initial(flaw));
+        check("bursts, " + flaw, flaw == BurstModel.Flaw.NONE, new BurstModel(flaw));
     }
 
     @ParameterizedTest

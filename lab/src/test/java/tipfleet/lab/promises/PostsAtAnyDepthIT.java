@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -115,6 +116,26 @@ class PostsAtAnyDepthIT {
         assertThat(post("?head=false", branch.getFirst())).isEqualTo("staged");
         assertThat(post("", branch.getLast())).isEqualTo("accepted");
         awaitTip(branch.getLast());
+    }
+
+    @Test
+    void aPermitTakesNoBranchThatTheLedgerHasLeft() throws Exception {
+        var left = rivalOfNext(20, 1).getFirst();
+        var wanted = ledger.after(left.parent());
+        feeds = 2;
+        turn = 0;
+        for (var end : List.of(left, wanted)) {
+            assertThat(post("?rewind=true" + namingTheHead(), end)).isEqualTo("fork_too_deep");
+        }
+
+        String slower = fleet.ids("feed").getLast();
+        fleet.pause(slower);
+        int status = fleet.run("rewind", "--to", left.parent().hash()).status();
+        Thread.sleep(Duration.ofSeconds(1));
+        fleet.resume(slower);
+
+        assertThat(status).isZero();
+        awaitTip(wanted);
     }
 
     @Test

@@ -4,19 +4,33 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.PostNews;
 
-/** The posts that are under way at this feed, from their first byte until they are answered. Safe for any thread. */
+/**
+ * The posts that are under way at this feed, from their first byte until they are answered. Safe for any thread.
+ *
+ * <p>A post holds a provisional branch while its publisher may be waiting for it. If it then ends in any way that will be retried, that
+ * is this feed's trouble. Nobody waits for a post whose client has left, or that has been overtaken: a post of the branch that began later
+ * has got its 202, and this one brings nothing more.
+ *
+ * <pre>
+ *   feed A   B2 . . . . . hangs . . . . .      overtaken, so B2 is the head 1.5 s after the 202
+ *   feed B          B2 . . 202
+ *
+ *   feed A   B2 . . . . . . . . 202
+ *   feed B          B2 . . hangs . . . . .     began later, so it holds the branch
+ * </pre>
+ */
 final class Arrivals {
     /** A post that has not moved for this long is stuck, as on a hung disk. */
     private static final long STUCK = 5 * Timing.SECOND;
@@ -24,20 +38,19 @@ final class Arrivals {
     /** Longer than a body may pause, or the archive may take over a block. */
     private static final long GIVEN_UP = 30 * Timing.SECOND;
 
-    /** A block may be posted again once because its answer was lost. More often, it is being polled. */
-    private static final int POSTS_OF_A_BLOCK = 2;
-
-    /** While a block is polled, a repeat that begins this long after the pause holds no branch, or overlapping ones would for ever. */
-    private static final long LATEST_START = 5 * Timing.SECOND;
-
     /** One post. */
     final class Arrival implements AutoCloseable {
         private final long beganNanos = clock.getAsLong();
+        private final BooleanSupplier clientHasLeft;
         private volatile long movedNanos = beganNanos;
+        private volatile boolean awaited = true;
         private volatile @Nullable ForkOffer offer;
-        private boolean overtaken;
         private volatile List<BlockHeader> line = List.of();
-        private boolean judged;
+        private volatile boolean judged;
+
+        private Arrival(BooleanSupplier clientHasLeft) {
+            this.clientHasLeft = clientHasLeft;
+        }
 
         /** The post's body, whose every piece shows that the post is moving. */
         InputStream watch(InputStream body) {
@@ -45,7 +58,7 @@ final class Arrivals {
                 @Override
                 public int read(byte[] buffer, int offset, int length) throws IOException {
                     int count = super.read(buffer, offset, length);
-                    movedNanos = clock.getAsLong();
+                    moved();
                     return count;
                 }
             };
@@ -55,7 +68,8 @@ final class Arrivals {
             line = blocks;
         }
 
-        void offers(ForkOffer fork) {
+        /** The leader hears of that fork if this post fails or hangs. */
+        void offers(@Nullable ForkOffer fork) {
             offer = fork;
         }
 
@@ -68,36 +82,31 @@ final class Arrivals {
         }
 
         void judged() {
-            synchronized (Arrivals.this) {
-                judged = true;
-            }
+            judged = true;
+            moved();
         }
 
-        /** Whether its publisher may be waiting for it, with more of the provisional branch to post. */
-        boolean holdsBranch(Chain chain) {
+        /** It is about to get its 202. */
+        void accepted(BlockInfo block, Chain chain) {
             synchronized (Arrivals.this) {
-                List<BlockHeader> blocks = line;
-                boolean mayBeRepeat =
-                        blocks.isEmpty() || chain.known(blocks.getLast().hash()) != null;
-                if (mayBeRepeat
-                        && polled
-                        && Math.min(beganNanos - pauseEndNanos, beganNanos - grownNanos) >= LATEST_START) {
-                    return false;
-                } else if (judged || overtaken) {
-                    return judged;
+                if (clientHasLeft.getAsBoolean()) {
+                    failed();
+                } else if (chain.isOnProvisionalBranch(block)) {
+                    pauseEndNanos = clock.getAsLong() + Timing.BRANCH_PAUSE;
+                    acceptedAgeNanos = clock.getAsLong() - beganNanos;
                 }
-                // A post that was stuck when the branch went on elsewhere has been given up, unless it was sent ahead.
-                boolean isNext =
-                        blocks.stream().anyMatch(block -> block.parent().equals(chain.provisional()));
-                return clock.getAsLong() - movedNanos < STUCK
-                        || movedNanos - (isNext ? repeatedNanos : postedNanos) >= 0;
             }
         }
 
-        /** Whether the branch has not gone on without it. */
-        boolean isAwaited(Chain chain) {
+        /** Its publisher will try again, so the silence meanwhile does not end a branch. */
+        void failed() {
             synchronized (Arrivals.this) {
-                return movedNanos - postedNanos >= 0 || holdsBranch(chain);
+                refused |= awaited;
+                awaited = false;
+                ForkOffer fork = offer;
+                if (fork != null) {
+                    forkWaits(fork, beganNanos);
+                }
             }
         }
 
@@ -107,83 +116,101 @@ final class Arrivals {
                 open.remove(this);
             }
         }
+
+        private void moved() {
+            movedNanos = clock.getAsLong();
+            if (!clientHasLeft.getAsBoolean()) {
+                awaited = true;
+            }
+        }
+
+        private boolean isStuck() {
+            return !judged && clock.getAsLong() - movedNanos >= STUCK;
+        }
+
+        /** Whether it may have been sent ahead, with more of the provisional branch. */
+        private boolean mayBringMore(Chain chain) {
+            List<BlockHeader> blocks = line;
+            BlockInfo newest = chain.provisional() == null ? null : chain.known(chain.provisional());
+            if (blocks.isEmpty() || newest == null) {
+                return !isStuck();
+            }
+            return blocks.stream()
+                    .anyMatch(block -> block.parent().equals(newest.hash())
+                            || (block.height() - 1 > newest.height() && chain.known(block.parent()) == null));
+        }
     }
+
+    private record WaitingFork(ForkOffer offer, long sinceNanos) {}
 
     private final LongSupplier clock;
     private final List<Arrival> open = new ArrayList<>();
 
-    private final Map<Hash, Integer> answers = new HashMap<>();
-
-    private boolean polled;
     private long pauseEndNanos;
-    private long postedNanos;
-    private long repeatedNanos;
 
-    /** When the branch last got a new block, through any feed. */
-    private long grownNanos;
+    // What the leader has yet to hear.
+    private boolean refused;
+    private @Nullable Long acceptedAgeNanos;
+    private @Nullable WaitingFork waiting;
 
     Arrivals(LongSupplier clock) {
         this.clock = clock;
         pauseEndNanos = clock.getAsLong();
-        postedNanos = pauseEndNanos;
-        repeatedNanos = pauseEndNanos;
-        grownNanos = pauseEndNanos;
     }
 
-    synchronized Arrival begin() {
-        open.add(new Arrival());
+    synchronized Arrival begin(BooleanSupplier clientHasLeft) {
+        open.add(new Arrival(clientHasLeft));
         return open.getLast();
     }
 
-    /** The log has accepted a post of the provisional branch, from any feed. */
-    synchronized void branchPosted(boolean repeat) {
-        postedNanos = clock.getAsLong();
-        if (repeat) {
-            repeatedNanos = postedNanos;
-        } else {
-            grownNanos = postedNanos;
-            interrupted();
+    /** A post of the provisional branch that began so long ago has got its 202, at any feed. */
+    synchronized void overtake(long ageNanos, Chain chain) {
+        for (Arrival post : open) {
+            boolean isEarlier = clock.getAsLong() - post.beganNanos > ageNanos;
+            if (post.clientHasLeft.getAsBoolean() || (isEarlier && !post.judged && !post.mayBringMore(chain))) {
+                post.awaited = false;
+            }
         }
     }
 
-    /** Another feed has taken that block, so nobody waits for its posts here. */
-    synchronized void takenElsewhere(BlockHeader block) {
-        open.forEach(post -> post.overtaken |= post.line.equals(List.of(block)));
+    /** A publisher has just asked for that fork, and the chain has not taken it. */
+    synchronized void forkWaits(ForkOffer fork) {
+        forkWaits(fork, clock.getAsLong());
     }
 
-    /** A post is getting its 202 while a branch is provisional. It starts the pause again, unless it only polls. */
-    synchronized void accepted(Hash block, boolean onBranch) {
-        if (answers.size() > Chain.MAX_DEAD_BLOCKS) {
-            answers.clear();
+    /**
+     * What has happened since the last call.
+     *
+     * @param reachesLeader false to keep a waiting fork for the next call too
+     */
+    synchronized PostNews news(
+            long unheardNanos, @Nullable Long sentAt, boolean reachesLeader, List<Hash> unconfirmed) {
+        for (Arrival post : open) {
+            ForkOffer fork = post.offer;
+            if (post.clientHasLeft.getAsBoolean()) {
+                post.failed();
+            } else if (fork != null && post.isStuck()) {
+                forkWaits(fork, post.beganNanos);
+            }
         }
-        if (answers.merge(block, 1, Integer::sum) > POSTS_OF_A_BLOCK) {
-            polled = true;
-        } else if (onBranch) {
-            pauseEndNanos = clock.getAsLong() + Timing.BRANCH_PAUSE;
+        PostNews.Fork fork =
+                waiting == null ? null : new PostNews.Fork(waiting.offer(), clock.getAsLong() - waiting.sinceNanos());
+        PostNews news = new PostNews(acceptedAgeNanos, refused, unheardNanos, sentAt, fork, unconfirmed);
+        acceptedAgeNanos = null;
+        refused = false;
+        waiting = reachesLeader ? null : waiting;
+        return news;
+    }
+
+    /** Whether more of a provisional branch may be on its way, even of one that this feed has not heard of. */
+    synchronized boolean holdBranch() {
+        return clock.getAsLong() - pauseEndNanos < 0 || open.stream().anyMatch(post -> post.awaited);
+    }
+
+    /** The newest counts, since the leader drops an offer from before the last word on the head. */
+    private void forkWaits(ForkOffer fork, long sinceNanos) {
+        if (waiting == null || sinceNanos - waiting.sinceNanos() >= 0) {
+            waiting = new WaitingFork(fork, sinceNanos);
         }
-    }
-
-    /** After a new block or this feed's trouble, each 202 counts as a first. */
-    synchronized void interrupted() {
-        answers.clear();
-        polled = false;
-    }
-
-    /** A fork whose post hangs here. */
-    synchronized @Nullable ForkOffer stuckFork() {
-        return open.stream()
-                .filter(post -> !post.judged && clock.getAsLong() - post.movedNanos >= STUCK)
-                .flatMap(post -> Stream.ofNullable(post.offer))
-                .reduce((_, later) -> later)
-                .orElse(null);
-    }
-
-    synchronized long pauseLeftNanos() {
-        return Math.max(0, pauseEndNanos - clock.getAsLong());
-    }
-
-    /** Whether more of a provisional branch may be on its way, even of one that this chain is too old to know. */
-    synchronized boolean holdBranch(Chain chain) {
-        return pauseLeftNanos() > 0 || open.stream().anyMatch(post -> post.holdsBranch(chain));
     }
 }

@@ -2,7 +2,9 @@ package tipfleet.ingest.feed;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,11 +20,17 @@ final class CheckQueue<K, V> implements AutoCloseable {
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
     private final Map<K, Future<V>> checks = new HashMap<>();
+    private final Set<K> repeated = new HashSet<>();
 
     private volatile long endedNanos = System.nanoTime();
 
-    /** Begins that check, unless an earlier post has. */
+    /** Begins that check, unless an earlier post has. One that failed before this post came runs once more, as its cause may be gone. */
     synchronized Future<V> join(K key, Callable<V> check) {
+        repeated.retainAll(checks.keySet());
+        Future<V> earlier = checks.get(key);
+        if (earlier != null && earlier.state() == Future.State.FAILED && repeated.add(key)) {
+            checks.remove(key);
+        }
         if (!checks.containsKey(key)
                 && checks.size() >= MAX_CHECKS
                 && !checks.values().removeIf(Future::isDone)) {

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
@@ -128,6 +129,7 @@ public final class FeedNode implements AutoCloseable {
                 .route("GET", "/v1/ledger/accounts/*", Set.of(PUBLISHER), published::accounts)
                 .route("GET", "/v1/ledger/blocks/*", Set.of(PUBLISHER), published::header)
                 .route("GET", "/v1/ledger/chain", Set.of(PUBLISHER), published::chainName)
+                .route("POST", "/v1/ledger/fork", Set.of(PUBLISHER), new ForkOffers(registrar, oldBlocks)::takeReport)
                 .route("POST", "/v1/ledger/head", Set.of(PUBLISHER), call -> HeadReports.take(call, registrar))
                 .route(
                         "POST",
@@ -144,13 +146,17 @@ public final class FeedNode implements AutoCloseable {
         // In this order, the chain has the tip.
         Tip tip = registrar.awaitServedTip();
         ToFeed.Missing missing = registrar.missing();
+        Chain chain = registrar.lastKnown();
         return ChainViews.ledger(
-                registrar.lastKnown(),
+                chain,
                 tip,
                 missing.lost().stream()
                         .filter(hash -> spool.find(hash).isEmpty())
                         .toList(),
-                block -> spool.has(block) || !missing.blocks().contains(block.hash()),
+                // The repeat that we would ask for would end the wait of a publisher that is stuck in mid-burst.
+                block -> chain.isOnProvisionalBranch(block)
+                        || spool.has(block)
+                        || !missing.blocks().contains(block.hash()),
                 missing.turn());
     }
 

@@ -84,34 +84,13 @@ final class Intake {
     Accepted accept(List<Posted> line, PostQuery query, Arrivals.Arrival arrival)
             throws IOException, InterruptedException {
         arrival.brings(line.stream().map(posted -> posted.block().header()).toList());
-        BlockInfo last = line.getLast().file().info();
-        Chain seen = registrar.lastKnown();
-        boolean forks = offersFork(line.getFirst().file().info(), last, query.placement(), seen);
-        if (forks) {
-            arrival.offers(new ForkOffer(last, seen.headMovedAt()));
-        }
-        try {
-            return take(line, query, arrival);
-        } catch (ApiException e) {
-            if (forks && e.retryable()) {
-                registrar.forkWaits(last, seen);
-            }
-            throw e;
-        }
-    }
-
-    private static boolean offersFork(BlockInfo first, BlockInfo last, PostTerms terms, Chain chain) {
-        return !terms.staged()
-                && !PostRules.namesAnotherHead(chain, terms)
-                && chain.canAttach(first)
-                && chain.forks(first)
-                && !chain.wasSpent(first.hash())
-                && (!terms.mayWait() || chain.known(last.hash()) == null);
-    }
-
-    private Accepted take(List<Posted> line, PostQuery query, Arrivals.Arrival arrival)
-            throws IOException, InterruptedException {
         PostTerms placement = query.placement();
+        offerIfFork(
+                line.stream().map(posted -> posted.file().info()).toList(),
+                placement,
+                registrar.lastKnown(),
+                false,
+                arrival);
         if (!query.rewind()) {
             awaitParent(line.getFirst().block(), arrival);
         }
@@ -137,6 +116,11 @@ final class Intake {
             throw PostRefusals.beforeFirstBlock(blocks.getFirst().info().height());
         }
         List<BlockInfo> known = blocks.stream().map(Prepared::info).toList();
+        if (blocks.getLast().standing() == Standing.UNSERVED) {
+            // Nobody asks for a rewind to a mere rival.
+            boolean isDeep = query.rewind() && placement.staged() && !chain.canAttach(known.getFirst());
+            offerIfFork(known, isDeep ? PostTerms.HEAD.onlyAfter(placement.after()) : placement, chain, true, arrival);
+        }
         List<EncodedBlock> unserved = blocks.stream()
                 .filter(block -> block.standing() == Standing.UNSERVED)
                 .map(Prepared::encoded)
@@ -157,6 +141,13 @@ final class Intake {
         return new Accepted(known, null, chain.wasSpent(known.getLast().hash()));
     }
 
+    private static void offerIfFork(
+            List<BlockInfo> line, PostTerms terms, Chain chain, boolean neverServed, Arrivals.Arrival arrival) {
+        if (ForkOffers.leavesHead(line, terms, chain, neverServed)) {
+            arrival.offers(new ForkOffer(line.getLast(), chain.headMovedAt()));
+        }
+    }
+
     private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
@@ -174,7 +165,7 @@ final class Intake {
         }
         if (refusal != null) {
             throw refusal.roomUnknown()
-                    ? PostRefusals.roomUnknown()
+                    ? PostRefusals.roomUnknown(refusal.block(), registrar.lastKnown())
                     : PostRefusals.of(refusal.verdict(), refusal.block(), registrar.lastKnown());
         }
     }

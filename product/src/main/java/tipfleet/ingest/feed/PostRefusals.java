@@ -3,6 +3,7 @@ package tipfleet.ingest.feed;
 import java.io.IOException;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindRequest;
@@ -14,9 +15,16 @@ import tipfleet.runtime.net.ApiException;
 final class PostRefusals {
     private PostRefusals() {}
 
-    static ApiException roomUnknown() {
-        return new ApiException(
-                503, "replicas_away", "no replica has said how much room it has for staged blocks; retry");
+    static ApiException roomUnknown(BlockInfo block, Chain chain) {
+        return chain.level() != FeatureLevel.ONE
+                        || chain.stagedRun(block.parent()).size() < PostRules.MAX_STAGED_RUN
+                ? new ApiException(
+                        503, "replicas_away", "no replica has said how much room it has for staged blocks; retry")
+                : new ApiException(
+                        429,
+                        "too_far_ahead",
+                        "the fleet cannot stage more than %d blocks in a row until its upgrade has ended; retry, or post the branch as a rewind"
+                                .formatted(PostRules.MAX_STAGED_RUN));
     }
 
     static ApiException rewinding() {

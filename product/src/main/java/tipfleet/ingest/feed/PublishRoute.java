@@ -68,7 +68,7 @@ final class PublishRoute implements ApiServer.Handler {
 
     private Intake.Accepted counted(ApiCall call, PostQuery query) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        Arrival arrival = registrar.postBegins();
+        Arrival arrival = registrar.postBegins(call::clientHasLeft);
         boolean willRetry = true;
         try {
             Intake.Accepted accepted = accept(call, query, arrival);
@@ -76,7 +76,7 @@ final class PublishRoute implements ApiServer.Handler {
             if (accepted.deep() == null && !copies.await(accepted.line())) {
                 throw PostRefusals.oneCopy();
             }
-            registrar.postAccepted(accepted.line().getLast());
+            registrar.postAccepted(arrival, accepted.line().getLast());
             willRetry = false;
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +30,6 @@ import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
-import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
@@ -104,9 +104,8 @@ final class Registrar {
     private boolean subscribed;
     private boolean copied;
     private long heardNanos;
+    private @Nullable Long leadersStamp;
     private long lastMessageNanos = System.nanoTime();
-    private boolean refused;
-    private @Nullable ForkOffer offer;
     private long newestTerm;
     private long copies;
     private long servedEpoch;
@@ -116,7 +115,7 @@ final class Registrar {
     private volatile Chain chain = Chain.EMPTY;
     private volatile boolean isCurrent;
     private volatile Sources sources = Sources.NONE;
-    private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of(), null);
+    private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of(), null, null, null);
 
     Registrar(Peer self, Spool spool, Arrivals arrivals) {
         this.arrivals = arrivals;
@@ -191,7 +190,9 @@ final class Registrar {
             }
         });
         try {
-            return orAway(await(PATIENCE, _ -> outcomes(own)));
+            List<ToFeed.Judged> outcomes = await(PATIENCE, _ -> outcomes(own));
+            // A leader that is still heard is only far away, and every retry would take as long.
+            return orAway(outcomes == null && isCurrent ? await(PATIENCE, _ -> outcomes(own)) : outcomes);
         } finally {
             locked(() -> pending.removeAll(own));
         }
@@ -223,19 +224,21 @@ final class Registrar {
     }
 
     /** The next heartbeat could come too late to keep a provisional branch waiting for this post. */
-    Arrivals.Arrival postBegins() {
-        Arrivals.Arrival arrival = arrivals.begin();
+    Arrivals.Arrival postBegins(BooleanSupplier clientHasLeft) {
+        Arrivals.Arrival arrival = arrivals.begin(clientHasLeft);
         if (chain.provisional() != null) {
             locked(this::tellLeader);
         }
         return arrival;
     }
 
-    void postAccepted(BlockInfo block) {
-        Chain seen = chain;
-        if (seen.provisional() != null) {
-            arrivals.accepted(block.hash(), seen.isOnProvisionalBranch(block));
-        }
+    void postAccepted(Arrivals.Arrival arrival, BlockInfo block) {
+        locked(() -> {
+            arrival.accepted(block, chain);
+            if (chain.provisional() != null) {
+                tellLeader();
+            }
+        });
     }
 
     /** A deep block never enters the chain, so nothing else wakes the post that waits for it. */
@@ -244,21 +247,17 @@ final class Registrar {
         locked(news::signalAll);
     }
 
-    /** The publisher will try again, so its silence meanwhile does not end a branch. */
     void postFailed(Arrivals.Arrival arrival) {
         locked(() -> {
-            if (arrival.isAwaited(chain)) {
-                refused = true;
-                arrivals.interrupted();
-                tellLeader();
-            }
+            arrival.failed();
+            tellLeader();
         });
     }
 
     /** That block of another branch was to replace the head of that chain, and has not. Clients are warned if that lasts. */
     void forkWaits(BlockInfo block, Chain seen) {
         locked(() -> {
-            offer = new ForkOffer(block, seen.headMovedAt());
+            arrivals.forkWaits(new ForkOffer(block, seen.headMovedAt()));
             tellLeader();
         });
     }
@@ -331,15 +330,9 @@ final class Registrar {
         List<PublisherReport> reports = List.copyOf(publishers.values());
         publishers.clear();
         Spool.Unserved files = spool.unservedFiles();
-        PostNews posts = new PostNews(
-                arrivals.pauseLeftNanos(),
-                refused,
-                System.nanoTime() - lastMessageNanos,
-                offer != null ? offer : arrivals.stuckFork(),
-                files.unconfirmed());
-        refused = false;
-        offer = isCurrent ? null : offer;
-        return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(chain), reports, posts);
+        Long sentAt = leadersStamp == null ? null : leadersStamp + (System.nanoTime() - heardNanos);
+        PostNews posts = arrivals.news(System.nanoTime() - lastMessageNanos, sentAt, isCurrent, files.unconfirmed());
+        return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(), reports, posts);
     }
 
     private void tellLeader() {
@@ -361,26 +354,23 @@ final class Registrar {
             case ToFeed.Judged judged -> take(judged);
             case ToFeed.Missing answer -> {
                 missing = answer;
+                leadersStamp = answer.stamp();
                 heardNanos = System.nanoTime();
                 isCurrent = copied && chain.version() == answer.chainVersion();
             }
             case ToFeed.Copied second ->
                 uncopied.forEach(
                         blocks -> blocks.removeIf(block -> second.digests().contains(block.digest())));
+            case ToFeed.BranchAccepted post -> arrivals.overtake(post.ageNanos(), chain);
             case ToFeed.AskPeers peers -> sources = peers.sources();
         }
     }
 
     private void take(ToFeed.Judged judged) {
-        boolean own = pending.stream().anyMatch(registration -> registration.isAnsweredBy(judged));
         pending.stream()
                 .filter(registration -> registration.isAnsweredBy(judged))
                 .forEach(registration -> registration.outcome = judged);
         if (Intake.accepts(judged.verdict()) && chain.isOnProvisionalBranch(judged.block())) {
-            arrivals.branchPosted(judged.verdict() == Verdict.KNOWN);
-            if (!own) {
-                arrivals.takenElsewhere(judged.block().header());
-            }
             // From this heartbeat on, the branch waits if this feed fails.
             tellLeader();
         }
@@ -446,6 +436,7 @@ final class Registrar {
         leader = link;
         subscribed = false;
         copied = false;
+        leadersStamp = Timing.LONG_AGO;
         isCurrent = false;
         long term = claimedTerms.getOrDefault(link, newestTerm);
         long waitNanos = term < newestTerm ? OLDER_TERM_WAIT_NANOS : nameInUse ? NAME_RETRY_NANOS : 0;
@@ -457,7 +448,6 @@ final class Registrar {
 
     private void subscribe(Outbox<FromFeed> link) {
         subscribed = true;
-        arrivals.interrupted();
         newestTerm = claimedTerms.getOrDefault(link, newestTerm);
         link.send(new FromFeed.Subscribe(self, incarnation));
         link.send(beat());

@@ -14,6 +14,7 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.RewindRequest;
@@ -83,9 +84,10 @@ final class RewindAttempt {
         BlockInfo base = branch.base();
         BlockInfo first = branch.blocks().getFirst();
         // A block further up whose parent is unknown may only be ahead of the head.
-        if (base == null
+        boolean forks = base == null
                 ? first.height() <= chain.headBranch().getLast().height() + 1
-                : !chain.tipBranch().getLast().block().equals(base)) {
+                : !chain.tipBranch().getLast().block().equals(base);
+        if (forks && !PostRules.namesAnotherHead(chain, terms)) {
             registrar.forkWaits(end, chain);
         }
         if (!isReachable(base, chain)) {

@@ -17,6 +17,7 @@ import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
@@ -113,19 +114,18 @@ final class Rewinds implements AutoCloseable {
         if (forks) {
             arrival.offers(new ForkOffer(last, chain.headMovedAt()));
         }
-        boolean waits = false;
         try {
             Receipt.Status status = take(line, query, deep, chain, arrival);
-            waits = status == Receipt.Status.STAGED;
+            if (forks && status == Receipt.Status.STAGED) {
+                registrar.forkWaits(last, chain);
+            }
             return status;
         } catch (ApiException e) {
             // A check says for itself whether it has found a fork.
-            waits = e.retryable() && !e.code().equals("checking_branch");
-            throw e;
-        } finally {
-            if (forks && waits) {
-                registrar.forkWaits(last, chain);
+            if (e.code().equals("checking_branch")) {
+                arrival.offers(null);
             }
+            throw e;
         }
     }
 
@@ -145,6 +145,7 @@ final class Rewinds implements AutoCloseable {
         } catch (IOException e) {
             throw archiveAway(e);
         }
+
         arrival.judged();
         long order = Objects.requireNonNullElse(given.afterOrder(), chain.headVersion());
         Offer whole = new Offer(last, given.onlyAfter(deep.head()).onlyAfterOrder(order), chain.rewindPermit());
@@ -161,7 +162,9 @@ final class Rewinds implements AutoCloseable {
             return REST;
         } else if (!chain.isHead(Objects.requireNonNull(last.terms().after()))) {
             offer.compareAndSet(last, null);
-        } else if (chain.rewindPermit() != null && !chain.rewindPermit().equals(last.permit())) {
+        } else if (chain.rewindPermit() != null
+                && !chain.rewindPermit().equals(last.permit())
+                && isLastWord(last, chain)) {
             Offer permitted =
                     new Offer(last.end(), last.terms().onlyAfterOrder(chain.headVersion()), chain.rewindPermit());
             try {
@@ -185,6 +188,12 @@ final class Rewinds implements AutoCloseable {
     @Override
     public void close() {
         checks.close();
+    }
+
+    /** The ledger may have come back since, or gone on to a branch that another feed has. */
+    private boolean isLastWord(Offer refused, Chain chain) {
+        return chain.level() < FeatureLevel.TWO
+                || refused.end().hash().equals(registrar.missing().refusedFork());
     }
 
     /** No timer ends a burst of plain posts, since a publisher of so many blocks may well pause. */

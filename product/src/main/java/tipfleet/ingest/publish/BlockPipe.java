@@ -22,6 +22,8 @@ public final class BlockPipe {
     private volatile boolean withinBlock;
     private volatile OptionalLong flushedNanos = OptionalLong.empty();
 
+    private long allWaitsNanos;
+
     /** Of the waits within the present block. */
     private long waitedNanos;
 
@@ -50,6 +52,11 @@ public final class BlockPipe {
 
     long readBytes() {
         return readBytes.get();
+    }
+
+    /** How long the reader has waited for input in all. It stands still while the fleet holds the reader up. For the reader's thread. */
+    long allWaitsNanos() {
+        return allWaitsNanos;
     }
 
     public void readEach(BlockJson.BlockConsumer consumer) throws IOException, InterruptedException {
@@ -96,6 +103,7 @@ public final class BlockPipe {
     }
 
     private void waited(long startNanos, long endNanos) {
+        allWaitsNanos += endNanos - startNanos;
         waitedNanos += endNanos - startNanos;
         nextLongestWaitNanos = Math.max(nextLongestWaitNanos, Math.min(longestWaitNanos, endNanos - startNanos));
         if (endNanos - startNanos > longestWaitNanos) {

@@ -233,13 +233,19 @@ public final class FeedClient {
      * publisher_stalled} on a reason, and when the reports stop.
      */
     public void reportStatus(String name, @Nullable String stalled) throws IOException, InterruptedException {
-        PublisherReport report = new PublisherReport(name, stalled);
+        report("/v1/ledger/publisher", new PublisherReport(name, stalled));
+    }
+
+    /** Says that a branch which is being staged is to be the head. Clients are warned if the tip has not followed it 30 s later. */
+    public void reportFork(ForkReport fork) throws IOException, InterruptedException {
+        report("/v1/ledger/fork", fork);
+    }
+
+    private void report(String path, Object report) throws IOException, InterruptedException {
         try {
-            feeds.call(
-                    feed -> api.post(feed.resolve("/v1/ledger/publisher"), report, PublisherReport.class, READ_TIMEOUT),
-                    SILENCE);
+            feeds.call(feed -> api.post(feed.resolve(path), report, report.getClass(), READ_TIMEOUT), SILENCE);
         } catch (RefusedException e) {
-            // A feed of release 0.6.0 has no such route.
+            // A feed of an older release has no such route.
             if (e.status() != 404) {
                 throw e;
             }

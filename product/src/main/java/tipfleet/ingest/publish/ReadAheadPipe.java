@@ -1,6 +1,7 @@
 package tipfleet.ingest.publish;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.LinkedTransferQueue;
@@ -15,7 +16,13 @@ import tipfleet.storage.blockjson.BlockJson;
 public final class ReadAheadPipe implements AutoCloseable {
     /** What the pipe gave. */
     public sealed interface Input {
-        record Next(BlockJson.Exported block, long bytes) implements Input {}
+        /**
+         * A block.
+         *
+         * @param came when it left the pipe
+         * @param pipeNanos how long the reader had waited for input by then
+         */
+        record Next(BlockJson.Exported block, long bytes, Instant came, long pipeNanos) implements Input {}
 
         record End() implements Input {}
 
@@ -76,7 +83,7 @@ public final class ReadAheadPipe implements AutoCloseable {
     }
 
     private void handOver(BlockJson.Exported block) throws InterruptedException {
-        Input.Next next = new Input.Next(block, BinaryBlock.size(block.block()));
+        Input.Next next = new Input.Next(block, BinaryBlock.size(block.block()), Instant.now(), pipe.allWaitsNanos());
         if (waitingBytes.addAndGet(next.bytes()) < BranchBody.MAX_PACKED_BYTES
                 && inputs.size() < BranchBody.MAX_BLOCKS) {
             inputs.add(next);

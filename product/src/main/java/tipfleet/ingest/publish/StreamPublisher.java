@@ -63,6 +63,8 @@ public final class StreamPublisher implements AutoCloseable {
     private final Consumer<Receipt> receipts;
     private final KeptPosts kept = KeptPosts.withinThisMachinesRoom();
     private final BackgroundLoop reposter;
+    private final ForkReporter forks;
+    private final BackgroundLoop forkReports;
     private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private final Set<Hash> refused = new HashSet<>();
 
@@ -82,6 +84,8 @@ public final class StreamPublisher implements AutoCloseable {
         this.stageOnly = stageOnly;
         this.receipts = receipts;
         reposter = new BackgroundLoop("reposter", new Reposter(client, kept)::round);
+        forks = new ForkReporter(client);
+        forkReports = new BackgroundLoop("fork-reports", forks::round);
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -89,6 +93,35 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     public void publish(BlockJson.Exported next) throws IOException, InterruptedException {
+        publishFirst(List.of(next));
+    }
+
+    private void publishFirst(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
+        forks.setWanted(!stageOnly && asksForHead(ready));
+        try {
+            advance(ready.getFirst());
+        } finally {
+            if (!holdsBlockBack() && !endsStaged) {
+                forks.waitsFor(null);
+            }
+        }
+    }
+
+    /** Whether the line that begins with the first of these blocks has one that may be the head. */
+    private static boolean asksForHead(List<BlockJson.Exported> ready) {
+        for (int i = 0; Boolean.FALSE.equals(ready.get(i).head()); i++) {
+            if (i + 1 == ready.size()
+                    || !ready.get(i + 1)
+                            .block()
+                            .parent()
+                            .equals(ready.get(i).block().hash())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void advance(BlockJson.Exported next) throws IOException, InterruptedException {
         if (deep != null && !deep.isExtendedBy(next.block())) {
             finishBranch();
             deep = null;
@@ -117,7 +150,7 @@ public final class StreamPublisher implements AutoCloseable {
     public int publishSome(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
         int together = publishTogether(ready);
         if (together == 0) {
-            publish(ready.getFirst());
+            publishFirst(ready);
         }
         return Math.max(1, together);
     }
@@ -220,6 +253,7 @@ public final class StreamPublisher implements AutoCloseable {
         }
         LedgerView ledger = ledgerAfterRewind();
         kept.noteServed(ledger);
+        forks.waitsFor(forkBegunBy(block.header(), ledger));
         Finality marks = new Finality(null, null, stateFrom);
         if (stageOnly || !canBecomeHead(block.header(), ledger)) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
@@ -240,6 +274,15 @@ public final class StreamPublisher implements AutoCloseable {
         hold(
                 block.header(),
                 new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks));
+    }
+
+    /** The feed knows whether a block that the view lacks is only an old one. Until a stream has moved the head it may be a replay. */
+    private @Nullable ForkReport forkBegunBy(BlockHeader block, LedgerView ledger) {
+        BlockHeader head = ledger.head();
+        boolean returns = hasMovedHead && ledger.blocks().contains(block) && isReturn(block, ledger);
+        return head == null || head.hash().equals(block.parent())
+                ? null
+                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns);
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
@@ -346,6 +389,7 @@ public final class StreamPublisher implements AutoCloseable {
                 goOnAfterRival(branch, e);
             }
         }
+        forks.waitsFor(null);
     }
 
     /** Another publisher of this ledger may have carried the fleet to a block of the deep branch. Any other refusal is thrown. */
@@ -405,6 +449,7 @@ public final class StreamPublisher implements AutoCloseable {
     @Override
     public void close() throws IOException {
         reposter.close();
+        forkReports.close();
         kept.close();
     }
 

@@ -1,11 +1,12 @@
 package tipfleet.protocol.leader;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.FromFeed;
@@ -16,7 +17,8 @@ import tipfleet.protocol.message.PostNews;
  * the publisher may be using must say, after the pause, that no post is arriving.
  *
  * <p>Those are the feed that took the branch's last post, and any that has been heard since: each feed speaks as soon as it learns of
- * such a post. One that then refuses a post or loses touch holds the branch until it has been well for {@link Timing#FEED_RECOVERY}.
+ * such a post. One that then refuses a post or loses touch holds the branch until it has been well for {@link Timing#FEED_RECOVERY}, or
+ * until the next 202. That the log has taken a post ends no trouble, since its publisher may have given it up.
  *
  * <pre>
  *   feed A   202 for B1 . . dies                    B1 waits, since B2 may be stuck at A
@@ -47,12 +49,10 @@ final class BranchTimer {
     private final Effects effects;
     private final Map<String, Witness> witnesses = new TreeMap<>();
 
-    /** Their repeats prolong nothing, or a publisher that polls by posting would hold its branch for ever. */
-    private final Set<Hash> posted = new HashSet<>();
-
     private long postedAt;
     private long dueAt;
-    private boolean inherited = true;
+    private boolean inherited;
+    private boolean answered;
 
     /** Every feed has lost touch in the election, and the log says which of them the branch waits for. */
     BranchTimer(long term, Replay log, Effects effects, long now) {
@@ -61,21 +61,33 @@ final class BranchTimer {
         this.effects = effects;
         postedAt = now;
         dueAt = now;
-        log.state().burstFeeds().forEach(feed -> witnesses.put(feed, new Witness(Timing.LONG_AGO)));
+        inherited = log.chain().provisional() != null;
+        if (inherited) {
+            log.state().burstFeeds().forEach(feed -> witnesses.put(feed, new Witness(Timing.LONG_AGO)));
+        }
     }
 
-    /** A post of the provisional branch has been accepted, through one of those feeds. */
-    void posted(Hash block, boolean isNew, List<String> feeds, long now) {
-        if (isNew || !awaitedFeeds(now).isEmpty()) {
-            posted.clear();
-        }
-        if (posted.add(block)) {
-            dueAt = now + Timing.BRANCH_PAUSE;
-        }
-        postedAt = now;
-        inherited = false;
+    /** No branch is provisional, so the next begins with no trouble. */
+    void reset() {
         witnesses.clear();
-        feeds.forEach(feed -> witnesses.put(feed, new Witness(now)));
+        inherited = false;
+    }
+
+    /** The log has taken a post of the provisional branch, through one of those feeds. A new block is their trouble until a 202. */
+    void registered(boolean isNew, List<String> feeds, long now) {
+        postedAt = now;
+        dueAt = now + Timing.BRANCH_PAUSE;
+        answered = false;
+        for (String feed : feeds) {
+            Witness witness = witnesses.computeIfAbsent(feed, _ -> new Witness(now - 1));
+            witness.troubledAt = isNew ? now : witness.troubledAt;
+        }
+    }
+
+    /** For a feed of release 0.7.0, which does not tell of its 202s: the registration stands for one. */
+    void registeredAndAccepted(List<String> feeds, long now) {
+        reset();
+        registered(false, feeds, now);
     }
 
     /** The feed has a new link, or is a new process. */
@@ -93,19 +105,45 @@ final class BranchTimer {
         }
         Witness witness = witnesses.computeIfAbsent(feed, _ -> new Witness(inherited ? Timing.LONG_AGO : now));
         PostNews news = beat.posts();
-        boolean turnedDeaf = news.unheardNanos() >= Timing.SILENCE && now - news.unheardNanos() >= postedAt;
-        if (news.refused() || turnedDeaf || now - witness.heardAt >= Timing.SILENCE) {
+        boolean turnedDeaf =
+                news != null && news.unheardNanos() >= Timing.SILENCE && now - news.unheardNanos() >= postedAt;
+        if ((news != null && news.refused()) || turnedDeaf || now - witness.heardAt >= Timing.SILENCE) {
             witness.troubledAt = now;
         }
         witness.wasLate = !witness.wasLate && now - witness.heardAt >= LATE;
         witness.heardAt = now;
-        witness.idleAt = beat.holdsBranch() || witness.wasLate ? Timing.LONG_AGO : now;
-        if (news.pauseNanos() > 0) {
-            dueAt = Math.max(dueAt, now + news.pauseNanos());
+        long asOf = news == null ? now : news.asOf(now);
+        witness.idleAt = beat.holdsBranch() || witness.wasLate ? Timing.LONG_AGO : asOf;
+        if (news != null && news.acceptedAgeNanos() != null) {
+            accepted(Math.max(postedAt, asOf), now);
         }
+        logWitnesses(provisional);
         if (witnesses.values().stream().allMatch(each -> each.isWell(now) && each.idleAt >= dueAt)) {
             dueAt = Timing.NEVER;
             effects.propose(term, new Command.EndBranch(term, provisional));
+        }
+    }
+
+    /** Ends the trouble that is sure to have begun before the 202, which was given no earlier than that. */
+    private void accepted(long earliest, long now) {
+        dueAt = now + Timing.BRANCH_PAUSE;
+        inherited = false;
+        answered = true;
+        witnesses.values().removeIf(witness -> witness.heardAt < Math.max(postedAt, earliest - Timing.SILENCE));
+        for (Witness witness : witnesses.values()) {
+            witness.troubledAt = witness.troubledAt > earliest ? witness.troubledAt : Timing.LONG_AGO;
+        }
+    }
+
+    /** The next leader must wait for every feed that the publisher may have turned to. Only a 202 rules any out. */
+    private void logWitnesses(Hash provisional) {
+        Set<String> logged = new TreeSet<>(log.state().burstFeeds());
+        Set<String> awaited = new TreeSet<>(witnesses.keySet());
+        if (!answered) {
+            awaited.addAll(logged);
+        }
+        if (log.chain().level() >= FeatureLevel.TWO && !awaited.equals(logged)) {
+            effects.propose(term, new Command.AwaitFeeds(term, provisional, List.copyOf(awaited)));
         }
     }
 

@@ -198,7 +198,7 @@ public final class Coordinator {
                 }
             }
             case FromFeed.Heartbeat heartbeat -> {
-                feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), leader.fleet(), now);
+                feeds.heartbeat(leader.term(), link, heartbeat, log.state(), leader.fleet(), now);
                 leader.feedHeard(feeds.nameOn(link), heartbeat, now);
             }
             case FromFeed.Register post -> {

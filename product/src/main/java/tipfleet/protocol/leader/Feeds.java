@@ -24,8 +24,10 @@ import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.roster.Zones;
 
@@ -46,6 +48,7 @@ final class Feeds {
 
         long silentAt;
         boolean live;
+        boolean sendsNews;
 
         @Nullable
         Sources sources;
@@ -62,6 +65,7 @@ final class Feeds {
     private final Effects effects;
     private final Set<Outbox<ToFeed>> links = new LinkedHashSet<>();
     private final Map<Outbox<ToFeed>, Subscriber> subscribers = new LinkedHashMap<>();
+    private final StrandedBlocks stranded = new StrandedBlocks();
     private long headReports;
 
     Feeds(Effects effects) {
@@ -106,7 +110,15 @@ final class Feeds {
         link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), servedEpoch));
     }
 
-    void heartbeat(long term, Outbox<ToFeed> link, FromFeed.Heartbeat heartbeat, Chain chain, Fleet fleet, long now) {
+    void heartbeat(
+            long term,
+            Outbox<ToFeed> link,
+            FromFeed.Heartbeat heartbeat,
+            ReplicatedState state,
+            Fleet fleet,
+            long now) {
+        Chain chain = state.chain();
+        BlockInfo fork = state.tooDeepFork();
         Subscriber feed = subscribers.get(link);
         if (feed != null) {
             heard(feed, now);
@@ -116,8 +128,19 @@ final class Feeds {
             feed.digests.addAll(heartbeat.digests());
             feed.kept.clear();
             feed.kept.addAll(heartbeat.digests());
-            heartbeat.posts().unconfirmed().forEach(feed.kept::remove);
-            link.send(new ToFeed.Missing(term, chain.version(), missing(chain), lost(fleet.members()), turn(term)));
+            PostNews news = heartbeat.posts();
+            feed.sendsNews = news != null;
+            if (news != null) {
+                news.unconfirmed().forEach(feed.kept::remove);
+            }
+            link.send(new ToFeed.Missing(
+                    term,
+                    chain.version(),
+                    missing(chain, fleet, now),
+                    lost(fleet.members()),
+                    turn(term),
+                    now,
+                    fork == null ? null : fork.hash()));
             feed.awaited.clear();
             feed.awaited.addAll(heartbeat.awaited());
             subscribers.values().stream()
@@ -151,6 +174,19 @@ final class Feeds {
     String nameOn(Outbox<ToFeed> link) {
         Subscriber feed = subscribers.get(link);
         return feed == null ? null : feed.peer.id();
+    }
+
+    /** Whether none of those is of release 0.7.0 or older. */
+    boolean allSendNews(List<String> names) {
+        return subscribers.values().stream().allMatch(feed -> feed.sendsNews || !names.contains(feed.peer.id()));
+    }
+
+    void branchAccepted(long term, long ageNanos) {
+        subscribers.forEach((link, feed) -> {
+            if (feed.sendsNews) {
+                link.send(new ToFeed.BranchAccepted(term, ageNanos));
+            }
+        });
     }
 
     List<String> liveNames(@Nullable String first) {
@@ -271,11 +307,16 @@ final class Feeds {
     }
 
     /** Replicas may have some of these already. Then posting them again is only a waste, and ends with the next tip. The archive has a rewind's. */
-    private List<Hash> missing(Chain chain) {
+    private List<Hash> missing(Chain chain, Fleet fleet, long now) {
         Stream<BlockInfo> backlog =
                 chain.headBranch().stream().filter(entry -> !entry.served()).map(Registered::block);
-        return Stream.concat(backlog, chain.staged().stream().map(Staged::block))
-                .filter(block -> copiesOf(block) == 0 && chain.rewind() == null)
+        List<BlockInfo> unserved = Stream.concat(
+                        backlog, chain.staged().stream().map(Staged::block))
+                .toList();
+        int liveFeeds = peers().size();
+        List<BlockInfo> unspread = liveFeeds > 1 ? stranded.among(unserved, fleet.members(), now) : List.of();
+        return unserved.stream()
+                .filter(block -> copiesOf(block) < (unspread.contains(block) ? liveFeeds : 1) && chain.rewind() == null)
                 .map(BlockInfo::hash)
                 .toList();
     }

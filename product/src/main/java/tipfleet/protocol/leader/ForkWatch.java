@@ -1,11 +1,10 @@
 package tipfleet.protocol.leader;
 
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
-import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.log.Command;
+import tipfleet.protocol.message.PostNews;
 
 /** Has clients warned when a fork was posted as the head and the tip has not followed, whatever holds it up. */
 final class ForkWatch {
@@ -21,9 +20,10 @@ final class ForkWatch {
         this.effects = effects;
     }
 
-    void offered(@Nullable ForkOffer offer) {
-        if (offer != null && log.state().isNews(offer)) {
-            effects.propose(term, new Command.OfferFork(offer));
+    /** A post can hang for long, and says nothing once a publisher has seen the ledger back on the head. */
+    void offered(PostNews.Fork fork, long now) {
+        if (now - fork.ageNanos() >= log.headConfirmedAt() && log.state().isNews(fork.offer())) {
+            effects.propose(term, new Command.OfferFork(fork.offer()));
         }
     }
 

@@ -17,6 +17,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.roster.RosterEntry;
@@ -105,7 +106,13 @@ final class Leader {
         publishers.heard(beat.publishers(), now);
         if (feed != null) {
             branchTimer.heard(feed, beat, now);
-            forkWatch.offered(beat.posts().offer());
+            PostNews news = beat.posts();
+            if (news != null && news.acceptedAgeNanos() != null) {
+                feeds.branchAccepted(term, news.acceptedAgeNanos() + now - news.asOf(now));
+            }
+            if (news != null && news.fork() != null) {
+                forkWatch.offered(news.fork(), now);
+            }
         }
     }
 
@@ -143,7 +150,13 @@ final class Leader {
             List<String> through = post.feeds().isEmpty()
                     ? feeds.liveNames(null)
                     : post.feeds().subList(0, 1);
-            branchTimer.posted(post.block().hash(), advanced, through, now);
+            if (feeds.allSendNews(through)) {
+                branchTimer.registered(advanced, through, now);
+            } else {
+                branchTimer.registeredAndAccepted(through, now);
+            }
+        } else if (log.chain().provisional() == null) {
+            branchTimer.reset();
         }
         switch (command) {
             case Command.RegisterBlock _, Command.EndBranch _ when advanced -> blockRegistered(now);

@@ -25,7 +25,10 @@ final class PostCommands {
     }
 
     void committed(Command command) {
-        if (command instanceof Command.RegisterBlock post && post.edition() > 0 && post.maxStagedBytes() > 0) {
+        if (command instanceof Command.RegisterBlock post
+                && post.edition() > 0
+                && post.maxStagedBytes() > 0
+                && !isBurstOfEditionTwo(post.placement(), post.edition())) {
             stagingRoom = post.maxStagedBytes();
         }
     }
@@ -41,13 +44,27 @@ final class PostCommands {
                 post.block(),
                 placement,
                 holdsTip(chain) ? Integer.MAX_VALUE : maxAhead,
-                stagingRoom(replicas),
+                isBurstOfEditionTwo(placement, edition) ? roomForBurst(post.block(), chain) : stagingRoom(replicas),
                 edition,
                 post.request(),
                 post.checkedSettled(),
                 post.turn() != null,
                 edition > 2 && (placement.mayWait() || chain.provisional() != null) ? feeds : List.of(),
                 edition > 2 && post.settledParent());
+    }
+
+    private static boolean isBurstOfEditionTwo(PostTerms placement, int edition) {
+        return edition == 2 && placement.mayWait();
+    }
+
+    /**
+     * Edition 2 serves half of a burst that has too little room, but asks for a retry if it has none. So a burst gets all the room that it
+     * wants, or none if its run may be too long. That has no bearing on any other plain post.
+     */
+    private static long roomForBurst(BlockInfo block, Chain chain) {
+        return chain.canAttach(block) && chain.stagedRun(block.parent()).size() < PostRules.MAX_STAGED_RUN
+                ? Long.MAX_VALUE
+                : 0;
     }
 
     /**

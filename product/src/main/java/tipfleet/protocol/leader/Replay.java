@@ -8,6 +8,7 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
@@ -27,6 +28,7 @@ final class Replay {
     private long behindSince = Timing.LONG_AGO;
     private long forkWaitsSince = Timing.NEVER;
     private long branchLeftSince = Timing.NEVER;
+    private long headConfirmedAt = Timing.LONG_AGO;
 
     Outcome apply(Command command, long now) {
         Chain before = chain();
@@ -40,6 +42,11 @@ final class Replay {
             study();
         } else if (chain().version() != before.version()) {
             startOver(now);
+        }
+        if (command instanceof Command.RegisterBlock post
+                && before.isHead(post.block().hash())
+                && PostRules.namesHead(before, post.placement())) {
+            headConfirmedAt = now;
         }
         timeForks(!Objects.equals(served, state.started()), now);
         return outcome;
@@ -90,6 +97,11 @@ final class Replay {
     /** Since when the tip has had a fork to follow, or {@link Timing#NEVER}. No election resets it. */
     long forkedSince() {
         return Math.min(forkWaitsSince, branchLeftSince);
+    }
+
+    /** When a publisher last said that the ledger stands on the head. */
+    long headConfirmedAt() {
+        return headConfirmedAt;
     }
 
     private void timeForks(boolean newTip, long now) {

@@ -87,6 +87,9 @@ public sealed interface Command {
     /** Makes that block the head, if it is still the newest provisional one. */
     record EndBranch(long term, Hash provisional) implements Command {}
 
+    /** Names the feeds that the provisional branch waits for, so that a later leader does too. */
+    record AwaitFeeds(long term, Hash provisional, List<String> feeds) implements Command {}
+
     /** Notes a fork that a feed could not take yet, unless the head has moved since. */
     record OfferFork(ForkOffer offer) implements Command {}
 

@@ -10,7 +10,7 @@ import tipfleet.protocol.chain.BlockInfo;
  * @param lost whether the present alarm rests on a publisher's word
  * @param reportedHead the {@linkplain tipfleet.protocol.chain.Chain#headVersion version} of the last head that had a report with a turn
  * @param expectsReports whether a publisher has been reporting on itself
- * @param burstFeeds the feeds that were live at the last post of a provisional branch
+ * @param burstFeeds the feeds that a provisional branch waits for
  * @param offeredFork a block that a feed was asked to make the head, and could not yet
  * @param overdue whether the present alarm stands only because a fork has waited too long
  */

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.Terms;
@@ -147,6 +148,10 @@ public final class ReplicatedState {
             case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> begin(begin.term()));
             case Command.RegisterBlock register -> register(register);
             case Command.EndBranch end -> endBranch(end);
+            case Command.AwaitFeeds note ->
+                applyIf(
+                        note.term() == term && note.provisional().equals(chain.provisional()),
+                        () -> burstFeeds = note.feeds());
             case Command.OfferFork(ForkOffer offer) -> applyIf(isNews(offer), () -> offeredFork = offer.block());
             case Command.WarnOfFork warning -> warn(warning);
             case Command.ExpectReports note -> applyIf(note.term() == term, () -> expectsReports = note.expected());
@@ -224,7 +229,10 @@ public final class ReplicatedState {
 
     /** Whether logging it would change anything. */
     public boolean isNews(ForkOffer offer) {
-        return chain.level() >= FeatureLevel.TWO && offeredFork == null && offer.headMovedAt() == chain.headMovedAt();
+        return chain.level() >= FeatureLevel.TWO
+                && offeredFork == null
+                && chain.rewind() == null
+                && offer.headMovedAt() == chain.headMovedAt();
     }
 
     /** A block of another branch that was posted to be the head, and is not yet. */
@@ -293,7 +301,9 @@ public final class ReplicatedState {
     /** The ledger is said to stand on a block that the tip cannot reach. A warning does not revive a word that a new head has ended. */
     private void leave(BlockInfo block, boolean onPublishersWord) {
         lost = onPublishersWord || (lost && tooDeepFork != null);
-        tooDeepFork = block;
+        // A report names only the head, so the fork that was refused stays the last that is known.
+        boolean keepsFork = tooDeepFork != null && chain.level() >= FeatureLevel.TWO && chain.isHead(block.hash());
+        tooDeepFork = keepsFork ? tooDeepFork : block;
         overdue = false;
     }
 
@@ -350,6 +360,7 @@ public final class ReplicatedState {
         } else if (said != null) {
             leave(block, said == LedgerStatus.LOST);
         }
+        List<String> awaited = chain.provisional() == null ? List.of() : burstFeeds;
         Outcome outcome = new Outcome.NotRegistered(verdict);
         if (verdict == Verdict.REGISTERED) {
             outcome = advance(rules.event(chain, block, placement));
@@ -357,7 +368,9 @@ public final class ReplicatedState {
             outcome = renewHead(verdict);
         }
         if (continuesBurst(register, outcome)) {
-            burstFeeds = register.feeds();
+            burstFeeds = Stream.concat(awaited.stream(), register.feeds().stream())
+                    .distinct()
+                    .toList();
         }
         reportedHead = said != null && register.inTurn() && rules.edition() > 1 ? chain.headVersion() : reportedHead;
         return outcome;

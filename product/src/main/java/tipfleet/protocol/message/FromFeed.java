@@ -1,7 +1,6 @@
 package tipfleet.protocol.message;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
@@ -33,19 +32,15 @@ public sealed interface FromFeed {
             List<Hash> awaited,
             boolean holdsBranch,
             List<PublisherReport> publishers,
-            PostNews posts)
+            @Nullable PostNews posts)
             implements FromFeed {
-        public Heartbeat {
-            posts = Objects.requireNonNullElse(posts, PostNews.NONE);
-        }
-
         public Heartbeat(
                 List<Hash> digests,
                 @Nullable NodeReport report,
                 List<Hash> awaited,
                 boolean holdsBranch,
                 List<PublisherReport> publishers) {
-            this(digests, report, awaited, holdsBranch, publishers, PostNews.NONE);
+            this(digests, report, awaited, holdsBranch, publishers, null);
         }
 
         public Heartbeat(List<Hash> digests) {

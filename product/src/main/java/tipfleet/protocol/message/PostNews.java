@@ -8,17 +8,25 @@ import tipfleet.protocol.ledger.Hash;
 /**
  * What only a feed knows of its publishers' posts.
  *
- * @param pauseNanos what is left of the pause that follows its 202 for the newest provisional block
+ * @param acceptedAgeNanos if a post of the provisional branch is getting a 202 that its client waits for: how long ago it began
  * @param refused whether it has failed a post since its last heartbeat, in a way that the publisher will retry
  * @param unheardNanos how long ago it last heard the leader
- * @param offer a fork that it could not take since its last heartbeat
+ * @param sentAt the leader's last stamp, and the time since it came; so the news is no older than that by the leader's clock
+ * @param fork one that it could not take since its last heartbeat
  * @param unconfirmed the digests of its files that it has not seen registered. It may delete them, so they are no second copies
  */
 public record PostNews(
-        long pauseNanos,
+        @Nullable Long acceptedAgeNanos,
         boolean refused,
         long unheardNanos,
-        @Nullable ForkOffer offer,
+        @Nullable Long sentAt,
+        @Nullable Fork fork,
         List<Hash> unconfirmed) {
-    public static final PostNews NONE = new PostNews(0, false, 0, null, List.of());
+    /** The earliest time at which it may have been true, for a leader that hears it now. */
+    public long asOf(long now) {
+        return sentAt == null ? now : Math.min(now, sentAt);
+    }
+
+    /** An offer, and how long ago a publisher made it. */
+    public record Fork(ForkOffer offer, long ageNanos) {}
 }

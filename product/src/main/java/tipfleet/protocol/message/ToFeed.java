@@ -33,19 +33,27 @@ public sealed interface ToFeed {
     /**
      * The answer to a heartbeat.
      *
-     * @param blocks those that are staged or that the tip still needs, and that no live feed has
+     * @param blocks those that are staged or that the tip still needs, and that no live feed has, or none that the replicas reach
      * @param lost served ones that a replica needs, and that neither its peers nor the archive have; and those that a feed's check of a rewind lacks
      * @param turn changes with each report on the head, and with the leader
+     * @param stamp a reading of the leader's clock; absent before release 0.8.0
+     * @param refusedFork the block that the ledger was last said to stand on, if the tip cannot reach it
      */
     record Missing(
             long term,
             long chainVersion,
             List<Hash> blocks,
             List<Hash> lost,
-            @Nullable String turn) implements ToFeed {}
+            @Nullable String turn,
+            @Nullable Long stamp,
+            @Nullable Hash refusedFork)
+            implements ToFeed {}
 
     /** A replica or another feed has synced these files, of those that the last heartbeat awaited. */
     record Copied(long term, List<Hash> digests) implements ToFeed {}
+
+    /** A post of the provisional branch that began so long ago has got its 202. Only feeds that send {@link PostNews} are told. */
+    record BranchAccepted(long term, long ageNanos) implements ToFeed {}
 
     /** Another live process has this feed's name, so this one is not subscribed. */
     record NameInUse(long term) implements ToFeed {}

@@ -83,6 +83,11 @@ public final class ApiCall {
         return connection.body();
     }
 
+    /** Whether the client has closed its side of the connection. Any thread may ask. */
+    public boolean clientHasLeft() {
+        return connection.hasInputEnded();
+    }
+
     /** A JSON body of up to 1 MiB. */
     public <T> T json(Class<T> type) throws IOException {
         byte[] bytes = body().readNBytes(MAX_JSON_BYTES + 1);

@@ -77,6 +77,7 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     private final BlockingQueue<Object> decoded = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean trusted;
+    private volatile boolean inputEnded;
     private final InputStream body = new Body();
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
     private long deadlineNanos;
@@ -119,12 +120,14 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             HalfClosure.keepWriting(channel);
+            inputEnded = true;
             decoded.add(END);
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        inputEnded = true;
         decoded.add(END);
     }
 
@@ -152,6 +155,10 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
 
     boolean isTrusted() {
         return trusted || peer() != null;
+    }
+
+    boolean hasInputEnded() {
+        return inputEnded;
     }
 
     InputStream body() {

@@ -5,12 +5,15 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.message.PostNews;
 
 class ArrivalsTest {
     private final GrowingChain ledger = new GrowingChain(8);
@@ -18,95 +21,104 @@ class ArrivalsTest {
     private final Chain chain = ledger.get().apply(new ChainEvent.BlockStaged(half, Finality.NONE, true));
 
     private long now;
+    private boolean left;
     private final Arrivals arrivals = new Arrivals(() -> now);
 
     @Test
-    void aBranchIsHeldFromItsFirstTwo202sAndNotFromMore() {
-        for (int posts = 0; posts < 3; posts++) {
+    void every202HoldsTheBranchForThePause() {
+        for (int posts = 0; posts < 10; posts++) {
+            try (var post = begin()) {
+                post.accepted(half, chain);
+            }
+            assertThat(news().acceptedAgeNanos()).isZero();
             now += SECOND;
-            arrivals.accepted(half.hash(), true);
+            assertThat(arrivals.holdBranch()).isTrue();
         }
-        assertThat(arrivals.holdBranch(chain)).isTrue();
 
         now += SECOND / 2;
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+        assertThat(arrivals.holdBranch()).isFalse();
     }
 
     @Test
-    void aPostThatBeginsAfterTheLastOfTheBranchHoldsItHoweverLateOrSlow() {
-        arrivals.branchPosted(false);
+    void aPostThatBeginsAfterTheLast202HoldsItHoweverLateOrSlow() {
+        arrivals.overtake(0, chain);
         now += 60 * SECOND;
-        try (var _ = arrivals.begin()) {
+        try (var _ = begin()) {
             now += 60 * SECOND;
-            assertThat(arrivals.holdBranch(chain)).isTrue();
+            assertThat(arrivals.holdBranch()).isTrue();
         }
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+        assertThat(arrivals.holdBranch()).isFalse();
     }
 
     @Test
-    void aRepeatThatWaitsForTheDiskHoldsItUntilAnotherFeedTakesThatBlock() {
-        arrivals.begin().brings(List.of(half.header()));
+    void aHungCopyIsOvertakenByALaterOneAndNotByOneThatWasGivenUpForIt() {
+        var post = begin();
+        post.brings(List.of(half.header()));
         now += 60 * SECOND;
-        assertThat(arrivals.holdBranch(chain)).isTrue();
 
-        arrivals.takenElsewhere(half.header());
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+        arrivals.overtake(61 * SECOND, chain);
+        assertThat(arrivals.holdBranch()).isTrue();
+
+        arrivals.overtake(59 * SECOND, chain);
+        assertThat(arrivals.holdBranch()).isFalse();
+        post.failed();
+        assertThat(news().refused()).isFalse();
     }
 
     @Test
-    void aSlowPostHoldsItButAStreamOfRepeatsDoesNot() {
-        for (int posts = 0; posts < 3; posts++) {
-            arrivals.accepted(half.hash(), true);
-        }
-        try (var _ = arrivals.begin()) {
-            now += 60 * SECOND;
-            arrivals.begin();
-            assertThat(arrivals.holdBranch(chain)).isTrue();
-        }
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+    void aBodyThatHasStoppedIsOvertakenOnlyOnceItIsStuck() {
+        begin();
+        now += 4 * SECOND;
+        arrivals.overtake(0, chain);
+        assertThat(arrivals.holdBranch()).isTrue();
+
+        now += SECOND;
+        arrivals.overtake(0, chain);
+        assertThat(arrivals.holdBranch()).isFalse();
     }
 
-    @Test
-    void pollsHereDoNotHideAPostThatContinuesABranchFromAnotherFeed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBlockThatWasSentAheadIsNeverOvertakenWhileItsClientWaits(boolean twoAhead) {
+        BlockInfo next = ledger.childOf(half);
+        begin().brings(List.of((twoAhead ? ledger.childOf(next) : next).header()));
         now += 60 * SECOND;
-        arrivals.branchPosted(false);
-        for (int polls = 0; polls < 3; polls++) {
-            arrivals.accepted(half.parent(), false);
-        }
+        arrivals.overtake(0, chain);
+        assertThat(arrivals.holdBranch()).isTrue();
 
-        arrivals.begin();
-        now += 3 * SECOND;
-
-        assertThat(arrivals.holdBranch(chain)).isTrue();
+        left = true;
+        arrivals.overtake(0, chain);
+        assertThat(arrivals.holdBranch()).isFalse();
     }
 
     @Test
-    void aForkWhosePostHangsIsOffered() {
+    void aClientThatLeavesIsTroubleOnceAndIts202CountsForNothing() {
+        var post = begin();
+        left = true;
+        assertThat(news().refused()).isTrue();
+        assertThat(arrivals.holdBranch()).isFalse();
+
+        post.judged();
+        post.accepted(half, chain);
+
+        assertThat(news()).isEqualTo(new PostNews(null, false, 0, null, null, List.of()));
+    }
+
+    @Test
+    void aForkWhosePostHangsIsOfferedWithItsAge() {
         ForkOffer fork = new ForkOffer(half, 1);
-        arrivals.begin().offers(fork);
-        assertThat(arrivals.stuckFork()).isNull();
+        begin().offers(fork);
+        assertThat(news().fork()).isNull();
 
         now += 5 * SECOND;
-        assertThat(arrivals.stuckFork()).isEqualTo(fork);
+        assertThat(news().fork()).isEqualTo(new PostNews.Fork(fork, 5 * SECOND));
     }
 
-    @Test
-    void norDoesAPostThatWasStuckWhenTheBranchWentOn() {
-        arrivals.begin();
-        now += 5 * SECOND;
-        arrivals.branchPosted(false);
-
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+    private Arrivals.Arrival begin() {
+        return arrivals.begin(() -> left);
     }
 
-    @Test
-    void theNextBlockSentAheadHoldsItUntilARepeat() {
-        arrivals.begin().brings(List.of(ledger.childOf(half).header()));
-        now += 5 * SECOND;
-        arrivals.branchPosted(false);
-        assertThat(arrivals.holdBranch(chain)).isTrue();
-
-        arrivals.branchPosted(true);
-        assertThat(arrivals.holdBranch(chain)).isFalse();
+    private PostNews news() {
+        return arrivals.news(0, null, true, List.of());
     }
 }

@@ -2,6 +2,9 @@ package tipfleet.ingest.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,20 @@ class CheckQueueTest {
 
             assertThat(rival.get()).isEqualTo("second");
             assertThat(checks.join("end", () -> "begun again").get()).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void aFailureThatNoPostWaitedForIsCheckedOnceMore() {
+        try (CheckQueue<String, String> queue = new CheckQueue<>()) {
+            for (String run : List.of("first", "second", "third")) {
+                assertThat(queue.join("end", () -> {
+                            throw new IOException(run);
+                        }))
+                        .failsWithin(Duration.ofSeconds(20))
+                        .withThrowableThat()
+                        .withMessageContaining(run.equals("first") ? "first" : "second");
+            }
         }
     }
 }

@@ -3,6 +3,8 @@ package tipfleet.ingest.feed;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -17,7 +19,6 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
-import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
@@ -51,6 +52,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     volatile boolean silent;
     volatile boolean replicaImports = true;
     volatile boolean cutOff;
+    final Set<Hash> offeredForks = ConcurrentHashMap.newKeySet();
 
     private final Resources resources = new Resources();
     private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
@@ -138,6 +140,9 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), chain.epoch()));
             }
             case FromFeed.Heartbeat heartbeat -> {
+                if (heartbeat.posts().fork() != null) {
+                    offeredForks.add(heartbeat.posts().fork().offer().block().hash());
+                }
                 if (replicaImports && !heartbeat.awaited().isEmpty()) {
                     send(new ToFeed.Copied(term, heartbeat.awaited()));
                 }
@@ -145,13 +150,13 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                     send(new ToFeed.Missing(
                             term,
                             chain.version(),
-                            chain.successors().stream()
-                                    .filter(entry -> !heartbeat
-                                            .digests()
-                                            .contains(entry.block().digest()))
-                                    .map(Registered::hash)
+                            chain.unserved().stream()
+                                    .filter(block -> !heartbeat.digests().contains(block.digest()))
+                                    .map(BlockInfo::hash)
                                     .toList(),
                             lost,
+                            null,
+                            null,
                             null));
                 }
             }

@@ -5,16 +5,18 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BranchEndTest {
     private final BranchEnd end = new BranchEnd();
 
     @Test
     void aLiveLedgersBranchEndsSoonAfterItHasOutgrownTheHead() {
-        end.blockCame(false, 0);
+        end.blockCame(false, false, 0, 0);
         assertThat(end.isReached(2 * SECOND)).isFalse();
 
-        end.blockCame(true, 2 * SECOND);
+        end.blockCame(true, false, 0, 2 * SECOND);
 
         assertThat(end.isReached(2_400 * MILLISECOND)).isFalse();
         assertThat(end.isReached(2_500 * MILLISECOND)).isTrue();
@@ -23,15 +25,42 @@ class BranchEndTest {
     @Test
     void aLedgerThatNeverPausesDoesNotPutTheEndOff() {
         for (long now = 0; now <= 500 * MILLISECOND; now += 100 * MILLISECOND) {
-            end.blockCame(true, now);
+            end.blockCame(true, false, 0, now);
         }
 
         assertThat(end.isReached(520 * MILLISECOND)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onAPipeThatNeverRestsOneSignEndsItAfterTwentySeconds(boolean byTimes) {
+        for (long now = 0; now <= 20 * SECOND; now += 2 * SECOND) {
+            assertThat(end.blockCame(!byTimes, byTimes, now, now)).isEqualTo(now == 20 * SECOND);
+        }
+    }
+
+    @Test
+    void bothSignsEndItAtOnce() {
+        assertThat(end.blockCame(true, true, 0, 0)).isTrue();
+    }
+
+    @Test
+    void anOutageCutsNoForkThatHasComeWhole() {
+        end.blockCame(true, false, 0, 0);
+
+        assertThat(end.blockCame(true, false, MILLISECOND, 60 * SECOND)).isFalse();
+    }
+
+    @Test
+    void aShorterForkEndsWhenThePipeRestsAfterALaterBlock() {
+        end.blockCame(false, true, 0, 0);
+
+        assertThat(end.isReached(500 * MILLISECOND)).isTrue();
+    }
+
     @Test
     void aBranchThatStaysLowerEndsAfterAPause() {
-        end.blockCame(false, SECOND);
+        end.blockCame(false, false, 0, SECOND);
 
         assertThat(end.isReached(3_900 * MILLISECOND)).isFalse();
         assertThat(end.isReached(4 * SECOND)).isTrue();

@@ -53,7 +53,8 @@ import tipfleet.testing.KnownIssue;
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
     private static final long TERM = Terms.of(1, 1);
-    private static final FromFeed IDLE = new FromFeed.Heartbeat(List.of());
+    private static final FromFeed IDLE = news(new PostNews(null, false, 0, null, null, List.of()));
+    private static final FromFeed ACCEPTED = news(new PostNews(0L, false, 0, null, null, List.of()));
     private static final Endpoint PORT = new Endpoint("localhost", 1);
 
     private final Coordinator coordinator = new Coordinator(Policy.DEFAULT, this);
@@ -157,7 +158,7 @@ class CoordinatorTest implements Effects {
 
         assertThat(chain().tip().block()).isEqualTo(tip);
         ToFeed.Missing told = reachable.last(ToFeed.Missing.class);
-        KnownIssue.shows(() -> assertThat(told).asString().contains(head.hash().toString()));
+        assertThat(told.blocks()).containsExactly(head.hash());
     }
 
     @Test
@@ -469,9 +470,10 @@ class CoordinatorTest implements Effects {
                 fromFeed(
                         feed,
                         news(new PostNews(
-                                0,
+                                null,
                                 trouble.equals("refusal"),
                                 trouble.equals("deafness") ? SECOND : 0,
+                                null,
                                 null,
                                 List.of())));
         }
@@ -487,7 +489,7 @@ class CoordinatorTest implements Effects {
         beat(SECOND, IDLE, feed);
         pass(20 * SECOND, first, second);
 
-        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+        postPlainly(rival);
 
         endsAfter(1_500 * MILLISECOND, rival, feed);
     }
@@ -514,9 +516,92 @@ class CoordinatorTest implements Effects {
         }
         beat(20 * SECOND, IDLE, feed);
 
-        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+        postPlainly(rival);
 
         endsAfter(1_500 * MILLISECOND, rival, feed);
+    }
+
+    @Test
+    void aFeedWhoseNewsIsLateVouchesOnlyForTheTimeAtWhichItSpoke() {
+        BlockInfo rival = beginBurst();
+
+        for (long began = now; now - began <= 3_500 * MILLISECOND; pass(100 * MILLISECOND, first, second)) {
+            assertThat(chain().head().block()).isEqualTo(head);
+            fromFeed(feed, news(new PostNews(null, false, 0, now - 2 * SECOND, null, List.of())));
+        }
+
+        assertThat(chain().head().block()).isEqualTo(rival);
+    }
+
+    @Test
+    void every202StartsThePauseAgain() {
+        BlockInfo rival = beginBurst();
+        for (int repeats = 0; repeats < 10; repeats++) {
+            beat(SECOND, IDLE, feed);
+            postPlainly(rival);
+        }
+
+        endsAfter(1_500 * MILLISECOND, rival, feed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegistrationWithNo202EndsNoTrouble(boolean thenAnElection) {
+        Inbox<ToFeed> other = otherFeed();
+        BlockInfo rival = beginBurst();
+        fromFeed(other, IDLE);
+        beat(2 * SECOND, IDLE, feed);
+
+        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+        if (thenAnElection) {
+            coordinator.elected(++term);
+            settle();
+            subscribe(feed, 1);
+        }
+        beat(20 * SECOND, IDLE, feed);
+
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("other");
+    }
+
+    @Test
+    void theNextLeaderWaitsForNoFeedThatFellSilentBeforeThe202() {
+        otherFeed();
+        BlockInfo rival = beginBurst();
+
+        coordinator.elected(++term);
+        settle();
+        subscribe(feed, 1);
+
+        endsAfter(10 * SECOND, rival, feed);
+    }
+
+    @Test
+    void aFeedOfTheLastReleaseNeedsToTellOfNo202AndHearsOfNone() {
+        Inbox<ToFeed> old = otherFeed();
+        BlockInfo rival = beginBurst();
+        FromFeed idle = new FromFeed.Heartbeat(List.of());
+        beat(3 * SECOND, idle, old);
+
+        fromFeed(old, new FromFeed.Register(rival, PostTerms.PLAIN));
+        beat(1_600 * MILLISECOND, idle, old);
+
+        assertThat(chain().head().block()).isEqualTo(rival);
+        assertThat(old.all(ToFeed.BranchAccepted.class)).isEmpty();
+        assertThat(feed.all(ToFeed.BranchAccepted.class)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHungForkRaisesNoWarningIfTheLedgerCameBackAfterItWasPosted(boolean postedLater) {
+        BlockInfo rival = rivalOfTheTip();
+        fromFeed(feed, offerOf(rival, 5 * SECOND));
+        fromFeed(feed, reportInThisTurn(false));
+        beat(6 * SECOND, IDLE, feed);
+
+        fromFeed(feed, offerOf(rival, (postedLater ? 5 : 11) * SECOND));
+        pass(31 * SECOND, first, second);
+
+        assertThat(first.lastGrant().forkTooDeep()).isEqualTo(postedLater);
     }
 
     @Test
@@ -535,7 +620,7 @@ class CoordinatorTest implements Effects {
                 switch (standing) {
                     case "provisional" -> new FromFeed.Register(rival, PostTerms.PLAIN);
                     case "head" -> new FromFeed.Register(rival);
-                    default -> news(new PostNews(0, true, 0, new ForkOffer(rival, chain().headMovedAt()), List.of()));
+                    default -> offerOf(rival, 0);
                 });
 
         pass(29 * SECOND, first, second);
@@ -566,7 +651,7 @@ class CoordinatorTest implements Effects {
         fromFeed(
                 other,
                 new FromFeed.Heartbeat(
-                        digests, null, List.of(), false, List.of(), new PostNews(0, false, 0, null, digests)));
+                        digests, null, List.of(), false, List.of(), new PostNews(null, false, 0, null, null, digests)));
         assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
 
         fromFeed(other, new FromFeed.Heartbeat(digests));
@@ -783,8 +868,19 @@ class CoordinatorTest implements Effects {
 
     private BlockInfo beginBurst() {
         BlockInfo rival = rivalOfTheTip();
-        fromFeed(feed, new FromFeed.Register(rival, PostTerms.PLAIN));
+        postPlainly(rival);
         return rival;
+    }
+
+    private void postPlainly(BlockInfo block) {
+        fromFeed(feed, IDLE);
+        fromFeed(feed, new FromFeed.Register(block, PostTerms.PLAIN));
+        fromFeed(feed, ACCEPTED);
+    }
+
+    private FromFeed offerOf(BlockInfo rival, long ageNanos) {
+        ForkOffer offer = new ForkOffer(rival, chain().headMovedAt());
+        return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of()));
     }
 
     private Inbox<ToFeed> otherFeed() {

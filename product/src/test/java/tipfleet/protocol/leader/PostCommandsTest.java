@@ -11,8 +11,10 @@ import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.roster.ReplicaAddresses;
@@ -59,6 +61,29 @@ class PostCommandsTest {
 
         assertThat(((Command.RegisterBlock) next).maxAhead()).isEqualTo(Integer.MAX_VALUE);
         assertThat(command(PostTerms.PLAIN).maxAhead()).isEqualTo(64);
+    }
+
+    @Test
+    void duringAnUpgradeNoLackOfRoomMakesHalfOfABurstTheHead() {
+        chain.raiseLevel();
+        BlockInfo head = first;
+        for (int i = 0; i < 40; i++) {
+            head = chain.add(head);
+        }
+        ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.of(chain.get(), List.of()));
+
+        BlockInfo block = first;
+        for (int i = 0; i <= PostRules.MAX_STAGED_RUN; i++) {
+            block = chain.childOf(block);
+            state.apply(posts.command(
+                    new FromFeed.Register(block, PostTerms.PLAIN),
+                    state.chain(),
+                    List.of(replica(ReplicaState.SERVING, 10)),
+                    List.of()));
+        }
+
+        assertThat(state.chain().head().block()).isEqualTo(head);
+        assertThat(state.chain().provisional()).isEqualTo(block.parent());
     }
 
     private Command.RegisterBlock command(PostTerms placement, Member... replicas) {

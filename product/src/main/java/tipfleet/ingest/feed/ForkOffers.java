@@ -1,0 +1,83 @@
+package tipfleet.ingest.feed;
+
+import java.io.IOException;
+import java.util.List;
+import tipfleet.ingest.publish.ForkReport;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.PostTerms;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Staged;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.runtime.net.ApiCall;
+import tipfleet.runtime.net.ApiException;
+
+/**
+ * Tells which posts say that the ledger has left the head. It needs no disk, so the fleet can warn of a fork that it cannot store. Safe
+ * for any thread.
+ */
+final class ForkOffers {
+    private final Registrar registrar;
+    private final OldBlocks oldBlocks;
+
+    ForkOffers(Registrar registrar, OldBlocks oldBlocks) {
+        this.registrar = registrar;
+        this.oldBlocks = oldBlocks;
+    }
+
+    /**
+     * Whether a line of blocks with those terms asks for another branch than the head's.
+     *
+     * @param neverServed whether the settled log is known to lack it. Until then, a block that hangs from nothing may be an old one
+     */
+    static boolean leavesHead(List<BlockInfo> line, PostTerms terms, Chain chain, boolean neverServed) {
+        Registered head = chain.head();
+        BlockInfo last = line.getLast();
+        if (head == null
+                || terms.staged()
+                || PostRules.namesAnotherHead(chain, terms)
+                || chain.isHead(last.hash())
+                || (chain.wasSpent(last.hash()) && !terms.current())) {
+            return false;
+        }
+        Staged staged = chain.findStaged(last.hash());
+        if (staged != null && staged.provisionalAt() > 0 && terms.mayWait()) {
+            return false;
+        }
+        BlockInfo first = line.stream()
+                .filter(block -> !chain.wasSpent(block.hash()))
+                .findFirst()
+                .orElse(last);
+        // A block further up whose parent is unknown may only be ahead of the head.
+        boolean isRival = first.height() - 1 <= head.height() && (neverServed || terms.current());
+        return chain.forks(first) && (chain.canAttach(first) || isRival);
+    }
+
+    /** {@code POST /v1/ledger/fork}. */
+    void takeReport(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters();
+        ForkReport report = call.json(ForkReport.class);
+        if (report == null || !report.namesBlock()) {
+            throw ApiException.badRequest("the body needs head, hash, parent and a height from 0");
+        }
+        Chain chain = registrar.awaitChain();
+        // Only the header is ever shown.
+        BlockInfo block =
+                new BlockInfo(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0), 0, report.hash());
+        boolean current = Boolean.TRUE.equals(report.current());
+        PostTerms terms = current ? PostTerms.inPlaceOf(report.head()) : PostTerms.HEAD.onlyAfter(report.head());
+        if (leavesHead(List.of(block), terms, chain, true)
+                && (current || isNew(block, chain))
+                && !oldBlocks.isBelowFirstBlock(block, chain)) {
+            registrar.forkWaits(block, chain);
+        }
+        call.respondJson(200, report);
+    }
+
+    private boolean isNew(BlockInfo block, Chain chain) throws InterruptedException {
+        return chain.findStaged(block.hash()) != null
+                || (chain.known(block.hash()) == null
+                        && oldBlocks.lookUp(block.hash(), chain).await().isEmpty());
+    }
+}
