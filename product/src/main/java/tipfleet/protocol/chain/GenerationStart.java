@@ -30,8 +30,11 @@ public record GenerationStart(
         long restore,
         long epoch,
         @Nullable Rewound rewound) {
-    /** A chain remembers this many. Of the older half it forgets restores and rewinds last, since a backup of what they ended may turn up at any time. */
+    /** Below {@link FeatureLevel#TWO} a chain remembers this many. Of the older half it forgets restores and rewinds last, since a backup of what they ended may turn up at any time. */
     static final int MOST_REMEMBERED = 64;
+
+    /** From that level on it remembers this many, in about 80 KB, and then {@linkplain #joinedWith joins} two of the older half. */
+    static final int MOST_KEPT = 1_024;
 
     public GenerationStart(int parent, int generation, long settledCount, long restore, long epoch) {
         this(parent, generation, settledCount, restore, epoch, null);
@@ -40,7 +43,11 @@ public record GenerationStart(
     /** The lineage of a chain, once that generation has taken it over. */
     static List<GenerationStart> after(Chain seed, int generation, long keptEntries, @Nullable Rewound rewound) {
         List<GenerationStart> lineage = new ArrayList<>(seed.lineage());
-        if (isOutgrown(seed)) {
+        if (lineage.size() == MOST_KEPT) {
+            int first = cheapestToJoin(lineage);
+            GenerationStart second = lineage.remove(first + 1);
+            lineage.set(first, lineage.get(first).joinedWith(second));
+        } else if (seed.level() < FeatureLevel.TWO && isOutgrown(seed)) {
             lineage.remove(IntStream.range(0, MOST_REMEMBERED / 2)
                     .filter(i -> lineage.get(i).rewound == null)
                     .filter(i -> lineage.get(i).restore == (i == 0 ? 0 : lineage.get(i - 1).restore))
@@ -51,6 +58,23 @@ public record GenerationStart(
         lineage.add(new GenerationStart(
                 Terms.generation(seed.version()), generation, keptEntries, restore, seed.epoch(), rewound));
         return lineage;
+    }
+
+    /** No stamp names a generation that settled nothing, so to leave one out costs nothing. */
+    private static int cheapestToJoin(List<GenerationStart> lineage) {
+        List<Integer> plain = IntStream.range(0, MOST_KEPT / 2 - 1)
+                .filter(i -> lineage.get(i).rewound == null && lineage.get(i + 1).rewound == null)
+                .boxed()
+                .toList();
+        return plain.stream()
+                .filter(i -> lineage.get(i).generation == lineage.get(i + 1).parent && lineage.get(i).settledCount == lineage.get(i + 1).settledCount)
+                .findFirst()
+                .orElse(plain.isEmpty() ? 0 : plain.getFirst());
+    }
+
+    /** As if the generation between the two had been lost. So whatever either start shows to be of another history stays so. */
+    private GenerationStart joinedWith(GenerationStart next) {
+        return new GenerationStart(parent, next.generation, Math.min(settledCount, next.settledCount), next.restore, epoch);
     }
 
     /**
@@ -77,15 +101,16 @@ public record GenerationStart(
                 Math.min(count, one.settledCount()), sharedEntries(one, other).orElse(Long.MAX_VALUE));
     }
 
-    /** Whether the chain remembers as many starts as it can, and so may have forgotten some. */
+    /** Whether {@link #lastGenerations} may lack some, because the chain has had so many. */
     public static boolean isOutgrown(Chain chain) {
-        return chain.lineage().size() == MOST_REMEMBERED;
+        return chain.lineage().size() >= MOST_REMEMBERED && (chain.level() < FeatureLevel.TWO || lastGenerations(chain).getFirst() != 0);
     }
 
     /** The generations that the chain has run in, oldest first, as far back as it has forgotten none between them. */
     public static List<Integer> lastGenerations(Chain chain) {
         List<Integer> newestFirst = new ArrayList<>(List.of(Terms.generation(chain.version())));
-        for (GenerationStart start : chain.lineage().reversed()) {
+        int size = chain.lineage().size();
+        for (GenerationStart start : chain.lineage().reversed().subList(0, size == MOST_KEPT ? size / 2 : size)) {
             if (start.generation() == newestFirst.getLast()) {
                 newestFirst.add(start.parent());
             }

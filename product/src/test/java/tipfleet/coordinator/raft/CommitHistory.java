@@ -1,5 +1,7 @@
 package tipfleet.coordinator.raft;
 
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.ChainEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +38,9 @@ final class CommitHistory {
     /** True once a member has voted from an old state. Its generation may then replace commits, and confirm older reads. */
     boolean forgetsCommits;
 
-    long lastCommitted;
+    int level = FeatureLevel.ONE;
+
+ long lastCommitted;
     long roundsConfirmed;
     String violation;
 
@@ -64,7 +68,7 @@ final class CommitHistory {
         List<Point> ends = new ArrayList<>(before.ends());
         boolean enters = !ends.removeIf(end -> end.generation() == reached.generation());
         ends.add(reached);
-        Chain chain = Chain.EMPTY;
+        Chain chain = Chain.EMPTY.apply(new ChainEvent.LevelRaised(level));
         for (int count = 1; enters && count < ends.size(); count++) {
             chain = chain.inGeneration(count);
         }

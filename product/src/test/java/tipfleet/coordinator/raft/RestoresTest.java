@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
@@ -435,6 +436,7 @@ class RestoresTest {
 
     @Test
     void norDoesOneInAnArchiveThatLacksThoseClaims() {
+ cluster.history.level = FeatureLevel.TWO;
         Runnable putArchiveBack = cluster.archive.backUp();
         found(66, 0);
         old.forEach(SimulatedMachine::crash);
@@ -444,7 +446,7 @@ class RestoresTest {
         old.forEach(SimulatedMachine::start);
         cluster.run(16_000);
 
-        KnownIssue.shows(() -> assertThat(cluster.findLeader()).isPresent());
+        assertThat(cluster.findLeader()).isPresent();
     }
 
     @Test

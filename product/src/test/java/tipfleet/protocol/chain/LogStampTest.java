@@ -1,5 +1,7 @@
 package tipfleet.protocol.chain;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +15,10 @@ class LogStampTest {
     /** A chain, and for each of its entries a number that no other history's entry has. */
     private record History(Chain chain, List<Integer> log) {
         static final History FIRST = new History(Chain.EMPTY.inGeneration(1), List.of());
+
+        History atLevel(int level) {
+            return new History(chain.apply(new ChainEvent.LevelRaised(level)), log);
+        }
 
         History grow(int entries, Random random) {
             List<Integer> grown = new ArrayList<>(log);
@@ -100,19 +106,43 @@ class LogStampTest {
         assertThat(later.isLostTo(stale.chain)).isFalse();
     }
 
-    @Test
-    void aHistoryThatWasLostWithoutARestoreStaysLostAfter64Foundings() {
-        History shared = History.FIRST.grow(5, random);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aHistoryThatWasLostWithoutARestoreStaysLostForEver(int entriesInEach) {
+        History shared = History.FIRST.atLevel(FeatureLevel.TWO).grow(5, random);
         LogStamp lost = LogStamp.of(shared.grow(5, random).chain, 10);
         History fleet = shared.inGeneration(2).grow(5, random);
         assertThat(lost.isOf(fleet.chain)).isFalse();
 
-        for (int founding = 1; founding <= 64; founding++) {
-            fleet = fleet.inGeneration(2 + founding);
+        for (int founding = 1; founding <= 3 * GenerationStart.MOST_KEPT; founding++) {
+            fleet = fleet.inGeneration(2 + founding).grow(entriesInEach, random);
+            assertThat(lost.isOf(fleet.chain)).as("takes other entries").isFalse();
+        }
+        assertThat(fleet.chain.lineage()).hasSize(GenerationStart.MOST_KEPT);
+        assertThat(GenerationStart.isOutgrown(fleet.chain)).isTrue();
+        List<Integer> named = GenerationStart.lastGenerations(fleet.chain);
+        assertThat(named).as("a run with no gap").hasSize(named.getLast() - named.getFirst() + 1);
+    }
+
+    /** Each generation may have settled more than the next took over. Most settle nothing, as when a node keeps crashing. */
+    @Test
+    void aFullLineageStillTellsEveryStampOfItsOwnFromEveryLostOne() {
+        History fleet = History.FIRST.atLevel(FeatureLevel.TWO);
+        List<LogStamp> own = new ArrayList<>();
+        List<LogStamp> lost = new ArrayList<>();
+        for (int generation = 2; generation < 6 * GenerationStart.MOST_KEPT; generation += 2) {
+            fleet = fleet.grow(random.nextInt(10) == 0 ? 2 : 0, random);
+            int count = fleet.log.size();
+            own.add(LogStamp.of(fleet.chain, count));
+            own.add(LogStamp.of(fleet.chain, random.nextInt(count + 1)));
+            lost.add(LogStamp.of(fleet.grow(1, random).chain, count + 1));
+            lost.add(LogStamp.of(fleet.inGeneration(generation).grow(1, random).chain, count + 1));
+            fleet = fleet.inGeneration(generation + 1);
         }
 
-        boolean taken = lost.isOf(fleet.chain);
-        KnownIssue.shows(() -> assertThat(taken).as("takes other entries").isFalse());
+        Chain chain = fleet.chain;
+        assertThat(own).allMatch(stamp -> stamp.isOf(chain));
+        assertThat(lost).noneMatch(stamp -> stamp.isOf(chain));
     }
 
     @Test
