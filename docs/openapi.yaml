@@ -749,6 +749,7 @@ paths:
         '200':
           description: The change is committed.
           content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
+        '409': {$ref: '#/components/responses/Rejected'}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}
@@ -1516,5 +1517,6 @@ components:
       type: object
       required: [replica, drained]
       properties:
+        unlessLast: {type: boolean, description: 'Refuse with 409 `last_replica` if no other replica serves. It needs feature level 2.'}
         replica: {type: string}
         drained: {type: boolean}

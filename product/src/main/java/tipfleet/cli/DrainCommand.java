@@ -40,10 +40,11 @@ final class DrainCommand implements Callable<Integer> {
     }
 
     private void change(AdminClient admin, String replica) throws IOException, InterruptedException {
-        if (!undo && !force && isLastServing(replica, admin.fleet())) {
-            throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
+        // From feature level 2 on the log checks this too, and so also stops two drains at once.
+ if (!undo && !force && isLastServing(replica, admin.fleet())) {
+            throw new SetupException(AdminClient.LAST_REPLICA.formatted(replica));
         }
-        admin.setDrained(replica, !undo);
+        admin.setDrained(new AdminClient.Drain(replica, !undo, !force));
         System.out.println(replica + (undo ? " may serve again." : " is drained."));
     }
 

@@ -113,9 +113,12 @@ final class AdminRoutes {
         Drain drain = required("the body", call.json(Drain.class));
         required("replica", drain.replica());
         required("drained", drain.drained());
-        if (!forwarded(call, "/v1/drain", drain)
-                && commit(new Command.Drain(drain.replica(), drain.drained())) instanceof Outcome.Ignored) {
-            throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
+        if (!forwarded(call, "/v1/drain", drain)) {
+            switch (commit(new Command.Drain(drain.replica(), drain.drained(), drain.unlessLast()))) {
+                case Outcome.Ignored _ -> throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
+                case Outcome.LastReplica _ -> throw new ApiException(409, "last_replica", AdminClient.LAST_REPLICA.formatted(drain.replica()));
+                default -> {}
+            }
         }
         reporter.forgetObservation();
         call.respondJson(200, drain);

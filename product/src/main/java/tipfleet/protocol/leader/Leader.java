@@ -176,7 +176,10 @@ final class Leader {
                 crossing.committed(more.step(), now);
                 tellReplicas(now);
             }
-            case Command.Drain drain -> drainChanged(fleet.find(drain.replica()), now);
+            case Command.Drain drain when outcome instanceof Outcome.Applied -> {
+                tipChange.writeRecord(now);
+                drainChanged(fleet.find(drain.replica()), now);
+            }
             default -> {}
         }
         advance(now);

@@ -41,7 +41,10 @@ final class TipChange {
 
     private Phase phase;
     private long recordsAsked;
-    private long recordsWritten;
+    /** The first record that has the last choice. */
+ private long recordOfChoice;
+
+ private long recordsWritten;
     private long recordsSynced;
     private long askedAt;
     private long unrecordedSince = Timing.NEVER;
@@ -55,7 +58,7 @@ final class TipChange {
         this.log = log;
         this.effects = effects;
         phase = log.state().isStarted() ? Phase.IDLE : Phase.RECORDING;
-        writeRecord(now);
+ recordChoice(now);
     }
 
     boolean isIdle() {
@@ -75,7 +78,7 @@ final class TipChange {
     void choiceCommitted(boolean chosen, long now) {
         phase = chosen ? Phase.RECORDING : Phase.IDLE;
         if (chosen) {
-            writeRecord(now);
+ recordChoice(now);
         }
     }
 
@@ -97,7 +100,7 @@ final class TipChange {
     /** Whether a choice has committed, and waits for nothing but replicas. */
     boolean isSafe() {
         return phase == Phase.RECORDING
-                && (recordsWritten == recordsAsked || (archiveIsLate && recordsSynced == recordsAsked));
+                && (recordsWritten >= recordOfChoice || (archiveIsLate && recordsSynced >= recordOfChoice));
     }
 
     /** Whether the archive is late, and some node lacks the choice. */
@@ -127,8 +130,13 @@ final class TipChange {
         return Math.max(0, now - unrecordedSince);
     }
 
-    void writeRecord(long now) {
+    private void recordChoice(long now) {
         askedAt = now;
+        recordOfChoice = recordsAsked + 1;
+        writeRecord(now);
+    }
+
+    void writeRecord(long now) {
         unrecordedSince = Math.min(unrecordedSince, now);
         paged.recordAsked(++recordsAsked, log.chain());
         effects.writeRecord(term, recordsAsked);

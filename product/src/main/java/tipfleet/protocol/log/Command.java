@@ -132,6 +132,14 @@ public sealed interface Command {
     /** Raises the feature level, to one that every node supports. */
     record RaiseLevel(long term, int level) implements Command {}
 
-    /** Keeps a replica from serving, also after it restarts, or lets it serve again. */
-    record Drain(String replica, boolean drained) implements Command {}
+    /**
+     * Keeps a replica from serving, also after it restarts, or lets it serve again.
+     *
+     * @param unlessLast from feature level 2 on, it is ignored if that replica is the only one that serves
+     */
+    record Drain(String replica, boolean drained, boolean unlessLast) implements Command {
+        public Drain(String replica, boolean drained) {
+            this(replica, drained, false);
+        }
+    }
 }

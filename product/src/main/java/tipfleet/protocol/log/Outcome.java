@@ -9,6 +9,9 @@ public sealed interface Outcome {
 
     record Ignored() implements Outcome {}
 
+ /** A drain was ignored, since no other replica serves. */
+ record LastReplica() implements Outcome {}
+
     /**
      * The chain has taken an event.
      *

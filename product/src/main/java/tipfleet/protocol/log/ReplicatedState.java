@@ -1,5 +1,7 @@
 package tipfleet.protocol.log;
 
+import tipfleet.protocol.roster.RosterEntry;
+import tipfleet.protocol.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -172,8 +174,8 @@ public final class ReplicatedState {
                 chain.level() >= FeatureLevel.ONE && chain.rewind() == null
                         ? advance(new ChainEvent.RewindPermitted(permit))
                         : new Outcome.Ignored();
-            case Command.Drain drain ->
-                applyIf(roster.find(drain.replica()) != null || isDrained(drain.replica()), () -> drain(drain));
+            case Command.Drain drain when takesTheLast(drain) -> new Outcome.LastReplica();
+ case Command.Drain drain -> applyIf(roster.find(drain.replica()) != null || isDrained(drain.replica()), () -> drain(drain));
         };
     }
 
@@ -445,6 +447,15 @@ public final class ReplicatedState {
     private Outcome advance(ChainEvent event, Verdict verdict) {
         chain = chain.apply(event);
         return new Outcome.ChainAdvanced(event, verdict);
+    }
+
+    private boolean takesTheLast(Command.Drain drain) {
+        return drain.drained() && drain.unlessLast() && chain.level() >= FeatureLevel.TWO
+                && roster.entries().stream()
+                        .filter(entry -> entry.state() == ReplicaState.SERVING && !isDrained(entry.id()))
+                        .map(RosterEntry::id)
+                        .toList()
+                        .equals(List.of(drain.replica()));
     }
 
     private void drain(Command.Drain drain) {

@@ -17,6 +17,7 @@ import tipfleet.runtime.os.FleetId;
 /** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
 public final class AdminClient {
     public static final String REPLICAS_BEHIND = "replicas_behind";
+ public static final String LAST_REPLICA = "%s is the last replica that serves; --force drains it all the same";
     public static final String MAY_BE_ALIVE = "nodes_may_be_alive";
 
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
@@ -56,7 +57,10 @@ public final class AdminClient {
 
     /** Returns once the change is in the coordinator's log. */
     public void setDrained(String replica, boolean drained) throws IOException, InterruptedException {
-        Drain body = new Drain(replica, drained);
+        setDrained(new Drain(replica, drained, false));
+    }
+
+    public void setDrained(Drain body) throws IOException, InterruptedException {
         firstAnswer(node -> api.post(node.resolve("/v1/drain"), body, Drain.class, CHANGE_TIMEOUT));
     }
 
@@ -161,7 +165,11 @@ public final class AdminClient {
     public record Importing(String manifest) {}
 
     /** The body of {@code POST /v1/drain}. */
-    public record Drain(String replica, Boolean drained) {}
+    public record Drain(String replica, Boolean drained, Boolean unlessLast) {
+        public Drain {
+            unlessLast = Boolean.TRUE.equals(unlessLast);
+        }
+    }
 
     /** The body of {@code POST /v1/members/replace}. With {@code force}, it needs neither a leader nor the archive. */
     public record Replacement(

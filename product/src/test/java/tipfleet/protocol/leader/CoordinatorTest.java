@@ -273,16 +273,34 @@ class CoordinatorTest implements Effects {
         assertThat(coordinator.livePeers().serving()).containsExactly("second");
     }
 
+    @Test
+    void aDrainAndItsUndoingAreRecordedAndNoTipWaitsForThat() {
+        publish();
+        first.holdAll();
+        second.holdAll();
+        long ofChoice = records;
+
+        propose(TERM, new Command.Drain("first", true));
+        propose(TERM, new Command.Drain("first", false));
+        settle();
+        coordinator.recordWritten(TERM, ofChoice, now);
+        settle();
+
+        assertThat(records).isEqualTo(ofChoice + 2);
+        assertThat(log).contains(new Command.StartTip(TERM, 1));
+    }
+
     /** Each operator has seen two replicas serve, so neither was asked for {@code --force}. */
     @Test
     void twoDrainsAtOnceLeaveOneOfTheLastTwoReplicasServing() {
         assertThat(coordinator.livePeers().serving()).hasSize(2);
 
-        propose(TERM, new Command.Drain("first", true));
-        propose(TERM, new Command.Drain("second", true));
+        raiseLevel();
+ propose(TERM, new Command.Drain("first", true, true));
+ propose(TERM, new Command.Drain("second", true, true));
         settle();
 
-        KnownIssue.shows(() -> assertThat(coordinator.livePeers().serving()).hasSize(1));
+        assertThat(coordinator.livePeers().serving()).hasSize(1);
     }
 
     @Test
