@@ -43,7 +43,8 @@ public final class ClusterFolder {
     private final Path directory;
     private final String cluster;
     private final List<String> renewals = new ArrayList<>();
-    private Registry registry;
+    private final List<String> revokedTokenSeeds = new ArrayList<>();
+ private Registry registry;
     private int newestSavedEdition;
 
     private ClusterFolder(Path directory) throws IOException, GeneralSecurityException {
@@ -115,6 +116,8 @@ public final class ClusterFolder {
         if (issued.holder().role().isNode()) {
             registry = registry.afterLeakOf(newestSavedEdition);
             beginRotationIfLeaked();
+        } else {
+            revokedTokenSeeds.add(issued.tokenSeed());
         }
     }
 
@@ -147,6 +150,9 @@ public final class ClusterFolder {
         List<String> tokens = new ArrayList<>();
         for (Edition edition : editions) {
             authorities.add(edition.authority().pem());
+            for (String seed : revokedTokenSeeds) {
+                registry.revoked().add(CredentialFiles.tokenDigest(edition.authority().token(seed)));
+            }
             for (Issued issued : registry.holders().values()) {
                 if (!issued.holder().role().isNode()) {
                     String token = edition.authority().token(issued.tokenSeed());
@@ -164,6 +170,7 @@ public final class ClusterFolder {
             write(folder, CredentialFiles.CLUSTER, List.of(cluster));
         }
         renewals.clear();
+ revokedTokenSeeds.clear();
         registry.write(directory);
         newestSavedEdition = newestEdition();
         deleteRetired(oldest - 1);

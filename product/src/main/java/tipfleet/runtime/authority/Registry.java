@@ -23,7 +23,7 @@ import tools.jackson.core.JacksonException;
  * What a cluster has issued and revoked, as {@code registry.json} keeps it.
  *
  * @param rotationSteps how many steps of rotation have been taken, three for each rotation
- * @param revoked serial numbers, in hexadecimal
+ * @param revoked serial numbers and tokens' digests, in hexadecimal
  * @param leakedEdition the newest edition whose secret a revoked node was given, if any
  */
 record Registry(

@@ -23,7 +23,7 @@ public final class CredentialFiles {
     public static final String HOST_KEY = "host.p12";
     /** The certificates of the authorities that are trusted. */
     public static final String AUTHORITIES = "ca.pem";
-    /** The serial numbers of revoked certificates, in hexadecimal. */
+    /** The serial numbers of revoked certificates and the SHA-256s of revoked tokens, in hexadecimal. */
     public static final String REVOKED = "revoked";
     /** The SHA-256 and role of each bearer token that is accepted. Without this file, the secret is the one token. */
     public static final String TOKENS = "tokens";

@@ -1,5 +1,6 @@
 package tipfleet.runtime.net;
 
+import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -52,10 +53,11 @@ public final class Credentials {
     private final ProvedLinks provedLinks = new ProvedLinks(this);
     private volatile Content content;
 
-    /** The digests of the tokens that were once accepted. This and the next field belong to the watching thread. */
+    /** The digests of the tokens that were once accepted. This object's lock guards this and the next two fields. */
     private final Set<String> withdrawnTokens = new HashSet<>();
 
     private boolean remembersMoreThanFolder;
+ private @Nullable RevocationFile revocations;
 
     private Credentials(String cluster, Content content) {
         this.cluster = cluster;
@@ -148,7 +150,25 @@ public final class Credentials {
     /** Only digests are compared, so the time that this takes tells nothing about a token. */
     @Nullable
     CredentialRole roleOfToken(String token) {
-        return content.tokens().get(CredentialFiles.tokenDigest(token));
+        Content now = content;
+        String digest = CredentialFiles.tokenDigest(token);
+        return now.tls() != null && now.tls().revoked().contains(new BigInteger(digest, 16)) ? null : now.tokens().get(digest);
+    }
+
+    /** Enforces the revocations in that file too, and adds all others to it from now on. */
+    synchronized void remember(RevocationFile file) throws IOException {
+        TlsIdentity given = content.tls();
+        if (given != null) {
+            TlsIdentity all = given.alsoRevoking(file.read());
+            if (!all.revoked().equals(given.revoked())) {
+                LOG.warn("the credentials lack a revocation; it stays in force, since {} has it", file.path());
+                remembersMoreThanFolder = true;
+                content = new Content(content.secrets(), content.tokens(), all);
+                channels.closeDistrusted(all);
+            }
+            revocations = file;
+            file.store(all.revoked());
+        }
     }
 
     @Nullable
@@ -187,7 +207,7 @@ public final class Credentials {
     }
 
     /** A folder that is being copied may lack a file for a moment, which must not open anything up. */
-    private void replace(Content fresh, boolean steady, Path folder) throws IOException {
+    private synchronized void replace(Content fresh, boolean steady, Path folder) throws IOException {
         TlsIdentity before = content.tls();
         TlsIdentity after = fresh.tls();
         if (after == null || before == null) {
@@ -209,7 +229,7 @@ public final class Credentials {
                     .filter(digest -> !tokens.containsKey(digest))
                     .forEach(withdrawnTokens::add);
             if (forgets) {
-                LOG.warn("the new credentials lack a revocation; it stays in force until this process ends");
+                LOG.warn("the new credentials lack a revocation; it stays in force");
                 tokens.keySet().removeAll(withdrawnTokens);
             }
             remembersMoreThanFolder = forgets;
@@ -218,6 +238,9 @@ public final class Credentials {
             LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
             provedLinks.retireDistrusted();
+ if (revocations != null) {
+ revocations.store(after.revoked());
+ }
         }
     }
 

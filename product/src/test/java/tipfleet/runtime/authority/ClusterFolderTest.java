@@ -184,15 +184,18 @@ class ClusterFolderTest {
         Path revoked = copy(PUBLISHING);
         ClusterFolder backup = backUpAndRevoke(PUBLISHING);
         Path running = copy(SERVER);
-        assertThat(withToken(revoked, "token", serve(running))).isEqualTo(401);
+        Path data = folder.resolve("data");
+        Network.loopback(Credentials.load(running)).openData(data, "feed").close();
 
         cluster = backup;
         cluster.rotate();
         cluster.save();
-        URI restarted = serve(copy(SERVER, running));
+        Network network = Network.loopback(Credentials.load(copy(SERVER)));
+        open.add(network.openData(data, "feed"));
+        URI restarted = serve(ApiServer.bind(network, 0));
 
-        int status = withToken(revoked, "token", restarted);
-        KnownIssue.shows(() -> assertThat(status).isEqualTo(401));
+        assertThat(withToken(revoked, "token", restarted)).isEqualTo(401);
+        assertThat(withToken(revoked, "token", serve(copy(SERVER)))).as("with no data folder").isEqualTo(200);
     }
 
     private ClusterFolder backUpAndRevoke(CredentialHolder holder) throws Exception {
