@@ -1,5 +1,7 @@
 package tipfleet.coordinator.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,7 @@ import tipfleet.runtime.os.Resources;
 final class PeerLinks {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
+ private static final int ARCHIVE_PATIENCE_SECONDS = 2;
     private static final Service<Up, Greeting> SERVICE =
             Service.of("raft/2", Up.class, Greeting.class, MAX_MESSAGE_BYTES);
 
@@ -147,6 +150,10 @@ final class PeerLinks {
                         .anyMatch(move -> move.seat().equals(self.group().self()));
     }
 
+    private boolean hasPast(RaftMember member) {
+        return member.status().end().isAfter(LogPosition.START) || register.hasInherited();
+    }
+
     private void introduce(Link<Up> link) {
         link.send(new Introduction(self.group(), self.process(), book.moves()));
     }
@@ -157,7 +164,10 @@ final class PeerLinks {
         private final Endpoint ownAddress;
         private final RaftMember member;
 
-        Outgoing(String seat, Endpoint address, RaftMember member, Endpoint ownAddress) {
+        /** The latest greeting, while the archive is asked for the fleet's restores. */
+ private @Nullable Greeting unjudged;
+
+ Outgoing(String seat, Endpoint address, RaftMember member, Endpoint ownAddress) {
             this.ownAddress = ownAddress;
             this.address = address;
             this.seat = seat;
@@ -172,9 +182,33 @@ final class PeerLinks {
 
         @Override
         public void received(Link<Up> link, Greeting greeting) {
-            // The moves of a host that a restore has left lead to the lost site.
-            boolean left = RaftMember.isLeft(greeting.restores(), /* other= */ member.restores());
-            if (!greeting.hasLog() || !left) {
+            
+            List<Long> own = member.restores();
+            boolean hasPast = hasPast(member);
+            boolean mayBeLeft = !hasPast || RaftMember.isLeft(own, /* other= */ greeting.restores());
+            if (unjudged != null) {
+                unjudged = greeting;
+            } else if (mayBeLeft && greeting.hasLog() && !greeting.moves().equals(book.moves())) {
+                unjudged = greeting;
+                var _ = member.fleetsRestores()
+                        .exceptionally(_ -> own)
+                        .completeOnTimeout(own, ARCHIVE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                        .thenAcceptAsync(fleets -> {
+                            Greeting latest = Objects.requireNonNull(unjudged);
+                            unjudged = null;
+                            take(latest, fleets, hasPast && RaftMember.isLeft(own, fleets));
+                        }, loop);
+            } else {
+                take(greeting, own, false);
+            }
+        }
+
+        /** The moves of a host that a restore has left lead to the lost site, and either of the two may be that host. */
+        private void take(Greeting greeting, List<Long> fleetsRestores, boolean selfIsLeft) {
+            boolean left = RaftMember.isLeft(greeting.restores(), /* other= */ fleetsRestores);
+            if (selfIsLeft && !left) {
+                register.replace(greeting.moves());
+            } else if (!greeting.hasLog() || !left) {
                 register.learn(greeting.moves());
             }
             if (greeting.seatIsAt() != null) {
@@ -306,14 +340,12 @@ final class PeerLinks {
         private void greet(Link<Greeting> link, Introduction peer) {
             Endpoint seatIsAt =
                     isSeated(peer) ? null : book.endpoint(peer.group().self());
-            boolean hasLog = member.status().end().isAfter(LogPosition.START) || register.hasInherited();
+            
             link.send(new Greeting(
                     self.process(),
                     book.moves(),
                     member.startNumbers(),
-                    seatIsAt,
-                    hasLog,
-                    member.restores(),
+                    seatIsAt, hasPast(member), member.restores(),
                     seatIsAt == null ? 0 : voterOf(peer.group().self())));
         }
 

@@ -126,19 +126,6 @@ class MovesTest {
     }
 
     @Test
-    void anOldHostThatJoinsAFoundingStoresNoneOfTheLostSitesMoves() throws Exception {
-        register("node").learn(List.of(MOVE));
-        ArchivedMoves moves = archived(register("node"), 1L);
-        moves.upload(() -> CompletableFuture.completedFuture(true));
-
-        // The seed has given it the fleet's restore.
-        moves.upload(() -> CompletableFuture.completedFuture(false));
-
-        List<StoredObject> stored = archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5));
-        KnownIssue.shows(() -> assertThat(stored).isEmpty());
-    }
-
-    @Test
     void withoutTheArchiveFrontsHearOfThemOnlyInAFoundingAndIfItHasNotSaidLeft() throws Exception {
         register("node").learn(List.of(MOVE));
         MoveRegister unknown = register("node");

@@ -113,9 +113,7 @@ class PeerLinksTest {
 
     @Test
     void anOldHostThatTheRestoredFleetDialsForgetsTheLostSitesMoves() throws IOException {
-        new ArchiveRecords(archive, Runnable::run)
-                .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
-                .join();
+        recordTheRestore();
         Node old = new Node("a", a, logOf(Chain.EMPTY), bMoved, cMoved);
 
         new Node("b", b, logOf(RESTORED))
@@ -126,9 +124,7 @@ class PeerLinksTest {
 
     @Test
     void anOldHostWhoseLogIsLostTeachesNoMovesEitherAndForgetsThem() throws IOException {
-        new ArchiveRecords(archive, Runnable::run)
-                .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
-                .join();
+        recordTheRestore();
         new MoveRegister(folder.resolve("a"), seats).learn(List.of(bMoved, cMoved));
         Node old = new Node("a", a, SeededLog.empty());
         Node restored = new Node("b", b, logOf(RESTORED));
@@ -140,18 +136,48 @@ class PeerLinksTest {
         assertThat(old.moves()).isEmpty();
     }
 
-    /** It then greets the restored nodes as a newcomer, and they believe it. */
     @Test
-    void anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials() throws IOException {
-        new ArchiveRecords(archive, Runnable::run)
-                .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
-                .join();
+    void anOldHostForgetsThemBeforeItCanJoinAFoundingOfTheRestoredFleet() throws IOException {
+        recordTheRestore();
+        Node restored = new Node("b", b, logOf(RESTORED));
+        Node old = new Node("a", a, logOf(Chain.EMPTY), cMoved);
+
+        old.awaitGreetingOf(restored);
+
+        assertThat(old.moves()).isEmpty();
+    }
+
+    /** That peer may have a clone's folder. */
+    @Test
+    void butNotOnAPeersWordAlone() throws IOException {
+        Node stray = new Node("b", b, logOf(RESTORED));
+        Node live = new Node("a", a, logOf(Chain.EMPTY), cMoved);
+
+        live.awaitGreetingOf(stray);
+
+        assertThat(live.moves()).containsExactly(cMoved);
+    }
+
+    @Test
+    void anEmptyNodeTakesNoneEitherIfTheArchiveCannotTellItOfTheRestore() throws IOException {
         Node old = new Node("b", b, logOf(Chain.EMPTY), cMoved);
         Node empty = new Node("a", a, SeededLog.empty());
 
         empty.awaitGreetingOf(old);
 
         KnownIssue.shows(() -> assertThat(empty.moves()).isEmpty());
+    }
+
+    /** It would greet the restored nodes as a newcomer, and they would believe it. */
+    @Test
+    void anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials() throws IOException {
+        recordTheRestore();
+        Node old = new Node("b", b, logOf(Chain.EMPTY), cMoved);
+        Node empty = new Node("a", a, SeededLog.empty());
+
+        empty.awaitGreetingOf(old);
+
+        assertThat(empty.moves()).isEmpty();
     }
 
     @Test
@@ -178,7 +204,13 @@ class PeerLinksTest {
         assertThat(unmoved.moves()).containsExactly(bMoved);
     }
 
-    private void assertFindsTheReplacement(LogFile log) throws IOException {
+    private void recordTheRestore() {
+new ArchiveRecords(archive, Runnable::run)
+                .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
+                .join();
+}
+
+ private void assertFindsTheReplacement(LogFile log) throws IOException {
         Node behind = new Node("a", a, log);
         Node replacement = new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved);
         replacement.archived.store(bMoved);
