@@ -18,7 +18,6 @@ marker: the very backup that was restored could then never be put back, and rele
 **Cost.** Each publishing lists the catalogs once more. Catalogs of release 0.5.0 have no stamp, so after a restore by this release those beyond its seed count as lost, even if replicas of 0.5.0 have written them since.
 The first replica that is upgraded with its folder publishes them again. Until then a new replica of this release starts from an older catalog, or waits.
 
-**Still open.** A restore by release 0.5.0 left nothing in the chain, so its backups need [other means](history-that-050-ended.md). A history that was lost without a restore is forgotten
-after 64 foundings.
+**Still open.** A restore by release 0.5.0 left nothing in the chain, so its backups need [other means](history-that-050-ended.md). A history that was lost without a restore was [forgotten after 64 foundings](../recovery/lineage-forgets-lost-history.md).
 
 **Tests.** `LogStampTest`, which checks random trees of histories; `ArchivedLogTest.aLostHistorysPagesCountAsAbsentAndAreReplaced`; `DisasterSimulation`; and the cases `aBackupOfALostHistory...` of `PutBackTest`.

@@ -6,6 +6,8 @@ Found by a model that tested the operator's tools. Each command ended with 0, bu
 
 **Fix.** Such a folder is taken once it brings a new authority, and from then on. The node keeps its own revocations in force beside the folder's, and takes back no token that it has seen withdrawn.
 
-**Cost.** A node that started after the revocation never knew the revoked token, and accepts it again until the rotation's last step, unless the holder is revoked again first. A restart would do the same.
+**A restart still forgot it**, and a node that started after the revocation had never known the token. Now the list of revocations has tokens' digests too, and each node keeps it in its data folder (`ClusterFolderTest.itHoldsAtANodeThatRestartsToo`).
+
+**What is left.** A gateway has no folder, and an emptied one remembers nothing. They could learn the list only from other nodes, which would let any one node shut out the rest. Tokens that 0.7.0 revoked are not listed.
 
 **Test.** `ClusterFolderTest.aClusterThatWasRestoredFromBeforeARevocationStillRotatesAndTheRevocationHolds`.

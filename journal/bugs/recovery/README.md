@@ -57,3 +57,5 @@
 - [A clone's folder gave a quiet fleet the clone's blocks, or stopped a fleet](clone-folders.md)
 - [`restore` asked nothing beside nodes that might be alive](restore-needs-no-word.md)
 - [With two zones cut apart, a restarted node stayed out](restarted-node-stays-out.md)
+- [After 64 foundings, a lost history passed for the fleet's own](lineage-forgets-lost-history.md)
+- [A restore took back a drain, or its undoing](restore-takes-back-drain.md)

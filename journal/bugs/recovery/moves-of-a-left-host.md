@@ -29,6 +29,15 @@ before this a host that had rejoined proved no tip when it led.
 `MovesTest.aCopyFromBeforeAMoveIsGivenItAgainWithTheNextClaim` shows it. A model that tested that fix found that it missed a copy of the running generation, for which the leader made no claim.
 It now makes one (`RestoresTest.anIdleLeaderClaimsAgainEvenIfTheCopyIsOfItsOwnGeneration`).
 
-**What is left.** A node with an empty folder still takes such a copy's moves until the fleet has written a record over it. A tester showed two more ways, which stay open. A left node that joins a founding before any leader has dialled it keeps its moves, and is then believed
+**Two more ways**, which a tester showed. A left node that joined a founding kept its moves, and was then believed. And an empty node took a left host's moves, and passed them on.
+Both judged a greeting by their own restores alone. Now a node that has no past, or lacks its greeter's restore, first asks the archive for the fleet's. It ignores a left greeter's moves, and if it is left itself it takes the greeter's in place of its own.
+A node is greeted before it can answer a claim, so this comes before any founding. I did not give each move its restores, since a restore in place must keep its moves, and would have to rename them at every front.
+The tests are `PeerLinksTest.anOldHostForgetsThemBeforeItCanJoinAFoundingOfTheRestoredFleet`, `butNotOnAPeersWordAlone` and `anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials`. Moves are not modelled: they decide only who is spoken to.
+
+**What is left.** Each has a test that is expected to fail.
+
+- If the archive is silent for 2 s, or is a copy from before the restore, an empty node believes what it hears. It hears the same in a fleet that was never restored, where it must believe it to rejoin. An idle leader ends the second case within a second.
+- A moved node that starts only after a restore stays out. It looks like a lost site's host whose folder was emptied, and taking that one's move would unseat a live node.
+- By reading, a host on 0.5.0 is still believed. That has no test.
 (`MovesTest.anOldHostThatJoinsAFoundingStoresNoneOfTheLostSitesMoves`). Dropping them on entry would also drop the true moves of a fleet that is restored in place. And an empty node takes a left host's moves, and passes them on
 (`PeerLinksTest.anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials`). Both tests are expected to fail. One rule might end them all: each move names its restores wherever it goes, and not only in the archive. I did not build it. By reading, a host on 0.5.0 is still believed.

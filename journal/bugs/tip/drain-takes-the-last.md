@@ -4,6 +4,6 @@ Found by a model that tested the core, in four runs of five on a busy machine.
 
 **Cause.** The command reads the status before each name, and the leader reuses one view for 50 ms. That view could be older than the drain that it had just confirmed.
 
-**Fix.** A node drops the reused view before it confirms a drain. Two operators who each drain one of the last two replicas in the same moment still get past the guard.
+**Fix.** A node drops the reused view before it confirms a drain. Two operators who each drained one of the last two replicas in the same moment still got past the guard. So from feature level 2 on the log applies it too (`CoordinatorTest.twoDrainsAtOnceLeaveOneOfTheLastTwoReplicasServing`).
 
 **Test.** `AdminIT.theStatusShowsADrainAsSoonAsItIsConfirmed`.

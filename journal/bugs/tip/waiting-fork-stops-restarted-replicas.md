@@ -14,5 +14,8 @@ of older branches. The leader also named no started tip if it had been restarted
 **What is left.** If the choice makes a block final that is above or beside the served tip, the store merges it, and has no snapshot of that tip to open. A restarted replica then refuses until the wait ends. That takes a step longer than the
 fork window, or a ledger that finalizes at once. The store would have to hold back what a choice settles until its start; I did not try that.
 
+Two fixes at the leader were weighed later, by argument only. It could make nothing final above the served tip until the next move. But a replica may need the room that this frees before it can import the next block, so the tip could stand for good, and a quiet ledger would not seal.
+Or it could step at most one fork window at a time. With a small window and a slow archive the tip would then fall ever further behind, and a whole branch must still be one step. Each is worse than one replica's refusals under two faults.
+
 **Tests.** `ReplicaSessionTest.itDoesSoTooIfTheChoiceIsAForkAndItHasThatBlock` and `itDoesSoTooIfTheChoiceMakesThatTipTheRoot`, `ImportPlanTest.anAbandonedTipIsHeldOnlyWithItsAncestors`, and
 `ReplicatedStateTest.aNodeThatRestartsWhileAChoiceWaitsKnowsTheTipThatIsServed`. What is left is `ReplicaSessionTest.itDoesSoTooIfTheChoiceMakesALaterBlockFinal`, which is expected to fail.

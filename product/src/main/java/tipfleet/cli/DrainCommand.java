@@ -41,7 +41,7 @@ final class DrainCommand implements Callable<Integer> {
 
     private void change(AdminClient admin, String replica) throws IOException, InterruptedException {
         // From feature level 2 on the log checks this too, and so also stops two drains at once.
- if (!undo && !force && isLastServing(replica, admin.fleet())) {
+        if (!undo && !force && isLastServing(replica, admin.fleet())) {
             throw new SetupException(AdminClient.LAST_REPLICA.formatted(replica));
         }
         admin.setDrained(new AdminClient.Drain(replica, !undo, !force));

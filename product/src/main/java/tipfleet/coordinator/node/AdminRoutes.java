@@ -115,8 +115,10 @@ final class AdminRoutes {
         required("drained", drain.drained());
         if (!forwarded(call, "/v1/drain", drain)) {
             switch (commit(new Command.Drain(drain.replica(), drain.drained(), drain.unlessLast()))) {
-                case Outcome.Ignored _ -> throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
-                case Outcome.LastReplica _ -> throw new ApiException(409, "last_replica", AdminClient.LAST_REPLICA.formatted(drain.replica()));
+                case Outcome.Ignored _ ->
+                    throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
+                case Outcome.LastReplica _ ->
+                    throw new ApiException(409, "last_replica", AdminClient.LAST_REPLICA.formatted(drain.replica()));
                 default -> {}
             }
         }

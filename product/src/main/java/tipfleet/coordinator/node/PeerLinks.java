@@ -1,14 +1,14 @@
 package tipfleet.coordinator.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ import tipfleet.runtime.os.Resources;
 final class PeerLinks {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
- private static final int ARCHIVE_PATIENCE_SECONDS = 2;
+    private static final int ARCHIVE_PATIENCE_SECONDS = 2;
     private static final Service<Up, Greeting> SERVICE =
             Service.of("raft/2", Up.class, Greeting.class, MAX_MESSAGE_BYTES);
 
@@ -165,9 +165,9 @@ final class PeerLinks {
         private final RaftMember member;
 
         /** The latest greeting, while the archive is asked for the fleet's restores. */
- private @Nullable Greeting unjudged;
+        private @Nullable Greeting unjudged;
 
- Outgoing(String seat, Endpoint address, RaftMember member, Endpoint ownAddress) {
+        Outgoing(String seat, Endpoint address, RaftMember member, Endpoint ownAddress) {
             this.ownAddress = ownAddress;
             this.address = address;
             this.seat = seat;
@@ -182,7 +182,7 @@ final class PeerLinks {
 
         @Override
         public void received(Link<Up> link, Greeting greeting) {
-            
+
             List<Long> own = member.restores();
             boolean hasPast = hasPast(member);
             boolean mayBeLeft = !hasPast || RaftMember.isLeft(own, /* other= */ greeting.restores());
@@ -193,11 +193,13 @@ final class PeerLinks {
                 var _ = member.fleetsRestores()
                         .exceptionally(_ -> own)
                         .completeOnTimeout(own, ARCHIVE_PATIENCE_SECONDS, TimeUnit.SECONDS)
-                        .thenAcceptAsync(fleets -> {
-                            Greeting latest = Objects.requireNonNull(unjudged);
-                            unjudged = null;
-                            take(latest, fleets, hasPast && RaftMember.isLeft(own, fleets));
-                        }, loop);
+                        .thenAcceptAsync(
+                                fleets -> {
+                                    Greeting latest = Objects.requireNonNull(unjudged);
+                                    unjudged = null;
+                                    take(latest, fleets, hasPast && RaftMember.isLeft(own, fleets));
+                                },
+                                loop);
             } else {
                 take(greeting, own, false);
             }
@@ -340,12 +342,14 @@ final class PeerLinks {
         private void greet(Link<Greeting> link, Introduction peer) {
             Endpoint seatIsAt =
                     isSeated(peer) ? null : book.endpoint(peer.group().self());
-            
+
             link.send(new Greeting(
                     self.process(),
                     book.moves(),
                     member.startNumbers(),
-                    seatIsAt, hasPast(member), member.restores(),
+                    seatIsAt,
+                    hasPast(member),
+                    member.restores(),
                     seatIsAt == null ? 0 : voterOf(peer.group().self())));
         }
 

@@ -67,14 +67,16 @@ public record GenerationStart(
                 .boxed()
                 .toList();
         return plain.stream()
-                .filter(i -> lineage.get(i).generation == lineage.get(i + 1).parent && lineage.get(i).settledCount == lineage.get(i + 1).settledCount)
+                .filter(i -> lineage.get(i).generation == lineage.get(i + 1).parent
+                        && lineage.get(i).settledCount == lineage.get(i + 1).settledCount)
                 .findFirst()
                 .orElse(plain.isEmpty() ? 0 : plain.getFirst());
     }
 
     /** As if the generation between the two had been lost. So whatever either start shows to be of another history stays so. */
     private GenerationStart joinedWith(GenerationStart next) {
-        return new GenerationStart(parent, next.generation, Math.min(settledCount, next.settledCount), next.restore, epoch);
+        return new GenerationStart(
+                parent, next.generation, Math.min(settledCount, next.settledCount), next.restore, epoch);
     }
 
     /**
@@ -103,7 +105,8 @@ public record GenerationStart(
 
     /** Whether {@link #lastGenerations} may lack some, because the chain has had so many. */
     public static boolean isOutgrown(Chain chain) {
-        return chain.lineage().size() >= MOST_REMEMBERED && (chain.level() < FeatureLevel.TWO || lastGenerations(chain).getFirst() != 0);
+        return chain.lineage().size() >= MOST_REMEMBERED
+                && (chain.level() < FeatureLevel.TWO || lastGenerations(chain).getFirst() != 0);
     }
 
     /** The generations that the chain has run in, oldest first, as far back as it has forgotten none between them. */

@@ -176,7 +176,8 @@ final class Leader {
                 crossing.committed(more.step(), now);
                 tellReplicas(now);
             }
-            case Command.Drain drain when outcome instanceof Outcome.Applied -> {
+            case Command.Drain drain
+            when outcome instanceof Outcome.Applied -> {
                 tipChange.writeRecord(now);
                 drainChanged(fleet.find(drain.replica()), now);
             }

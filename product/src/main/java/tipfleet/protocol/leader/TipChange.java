@@ -42,9 +42,9 @@ final class TipChange {
     private Phase phase;
     private long recordsAsked;
     /** The first record that has the last choice. */
- private long recordOfChoice;
+    private long recordOfChoice;
 
- private long recordsWritten;
+    private long recordsWritten;
     private long recordsSynced;
     private long askedAt;
     private long unrecordedSince = Timing.NEVER;
@@ -58,7 +58,7 @@ final class TipChange {
         this.log = log;
         this.effects = effects;
         phase = log.state().isStarted() ? Phase.IDLE : Phase.RECORDING;
- recordChoice(now);
+        recordChoice(now);
     }
 
     boolean isIdle() {
@@ -78,7 +78,7 @@ final class TipChange {
     void choiceCommitted(boolean chosen, long now) {
         phase = chosen ? Phase.RECORDING : Phase.IDLE;
         if (chosen) {
- recordChoice(now);
+            recordChoice(now);
         }
     }
 

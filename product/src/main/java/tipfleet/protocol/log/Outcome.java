@@ -9,8 +9,8 @@ public sealed interface Outcome {
 
     record Ignored() implements Outcome {}
 
- /** A drain was ignored, since no other replica serves. */
- record LastReplica() implements Outcome {}
+    /** A drain was ignored, since no other replica serves. */
+    record LastReplica() implements Outcome {}
 
     /**
      * The chain has taken an event.

@@ -1,7 +1,5 @@
 package tipfleet.protocol.log;
 
-import tipfleet.protocol.roster.RosterEntry;
-import tipfleet.protocol.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +7,7 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -29,6 +28,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.protocol.roster.RosterTable;
 
 /**
@@ -175,7 +175,8 @@ public final class ReplicatedState {
                         ? advance(new ChainEvent.RewindPermitted(permit))
                         : new Outcome.Ignored();
             case Command.Drain drain when takesTheLast(drain) -> new Outcome.LastReplica();
- case Command.Drain drain -> applyIf(roster.find(drain.replica()) != null || isDrained(drain.replica()), () -> drain(drain));
+            case Command.Drain drain ->
+                applyIf(roster.find(drain.replica()) != null || isDrained(drain.replica()), () -> drain(drain));
         };
     }
 
@@ -450,7 +451,9 @@ public final class ReplicatedState {
     }
 
     private boolean takesTheLast(Command.Drain drain) {
-        return drain.drained() && drain.unlessLast() && chain.level() >= FeatureLevel.TWO
+        return drain.drained()
+                && drain.unlessLast()
+                && chain.level() >= FeatureLevel.TWO
                 && roster.entries().stream()
                         .filter(entry -> entry.state() == ReplicaState.SERVING && !isDrained(entry.id()))
                         .map(RosterEntry::id)

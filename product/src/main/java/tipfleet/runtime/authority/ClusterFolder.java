@@ -44,7 +44,7 @@ public final class ClusterFolder {
     private final String cluster;
     private final List<String> renewals = new ArrayList<>();
     private final List<String> revokedTokenSeeds = new ArrayList<>();
- private Registry registry;
+    private Registry registry;
     private int newestSavedEdition;
 
     private ClusterFolder(Path directory) throws IOException, GeneralSecurityException {
@@ -151,7 +151,8 @@ public final class ClusterFolder {
         for (Edition edition : editions) {
             authorities.add(edition.authority().pem());
             for (String seed : revokedTokenSeeds) {
-                registry.revoked().add(CredentialFiles.tokenDigest(edition.authority().token(seed)));
+                registry.revoked()
+                        .add(CredentialFiles.tokenDigest(edition.authority().token(seed)));
             }
             for (Issued issued : registry.holders().values()) {
                 if (!issued.holder().role().isNode()) {
@@ -170,7 +171,7 @@ public final class ClusterFolder {
             write(folder, CredentialFiles.CLUSTER, List.of(cluster));
         }
         renewals.clear();
- revokedTokenSeeds.clear();
+        revokedTokenSeeds.clear();
         registry.write(directory);
         newestSavedEdition = newestEdition();
         deleteRetired(oldest - 1);

@@ -1,9 +1,9 @@
 package tipfleet.runtime.net;
 
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +57,7 @@ public final class Credentials {
     private final Set<String> withdrawnTokens = new HashSet<>();
 
     private boolean remembersMoreThanFolder;
- private @Nullable RevocationFile revocations;
+    private @Nullable RevocationFile revocations;
 
     private Credentials(String cluster, Content content) {
         this.cluster = cluster;
@@ -152,7 +152,9 @@ public final class Credentials {
     CredentialRole roleOfToken(String token) {
         Content now = content;
         String digest = CredentialFiles.tokenDigest(token);
-        return now.tls() != null && now.tls().revoked().contains(new BigInteger(digest, 16)) ? null : now.tokens().get(digest);
+        return now.tls() != null && now.tls().revoked().contains(new BigInteger(digest, 16))
+                ? null
+                : now.tokens().get(digest);
     }
 
     /** Enforces the revocations in that file too, and adds all others to it from now on. */
@@ -238,9 +240,9 @@ public final class Credentials {
             LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
             provedLinks.retireDistrusted();
- if (revocations != null) {
- revocations.store(after.revoked());
- }
+            if (revocations != null) {
+                revocations.store(after.revoked());
+            }
         }
     }
 

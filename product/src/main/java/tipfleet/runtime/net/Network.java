@@ -132,7 +132,7 @@ public final class Network {
         DataDirectory data = DataDirectory.open(directory, credentials.cluster(), owner);
         try {
             fleet.bind(data);
- credentials.remember(new RevocationFile(data.resolve(CredentialFiles.REVOKED)));
+            credentials.remember(new RevocationFile(data.resolve(CredentialFiles.REVOKED)));
             return data;
         } catch (IOException | RuntimeException e) {
             data.close();

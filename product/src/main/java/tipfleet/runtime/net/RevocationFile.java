@@ -20,17 +20,25 @@ record RevocationFile(Path path) {
 
     /** It passes over damaged lines. */
     Set<BigInteger> read() throws IOException {
-        return Files.notExists(path) ? Set.of() : Files.readAllLines(path, ISO_8859_1).stream()
-                .filter(line -> line.matches("[0-9a-f]+"))
-                .map(line -> new BigInteger(line, 16))
-                .collect(toUnmodifiableSet());
+        return Files.notExists(path)
+                ? Set.of()
+                : Files.readAllLines(path, ISO_8859_1).stream()
+                        .filter(line -> line.matches("[0-9a-f]+"))
+                        .map(line -> new BigInteger(line, 16))
+                        .collect(toUnmodifiableSet());
     }
 
     /** A full disk must stop neither a node nor a revocation, so a failure is only logged. */
     void store(Set<BigInteger> revoked) {
         try {
             if (!read().containsAll(revoked)) {
-                DurableFiles.write(path, revoked.stream().sorted().map(each -> each.toString(16)).collect(joining("\n", FORMAT, "\n")).getBytes(ISO_8859_1));
+                DurableFiles.write(
+                        path,
+                        revoked.stream()
+                                .sorted()
+                                .map(each -> each.toString(16))
+                                .collect(joining("\n", FORMAT, "\n"))
+                                .getBytes(ISO_8859_1));
             }
         } catch (IOException e) {
             LOG.warn("cannot keep the revocations in {}: {}", path, e.toString());

@@ -205,12 +205,12 @@ class PeerLinksTest {
     }
 
     private void recordTheRestore() {
-new ArchiveRecords(archive, Runnable::run)
+        new ArchiveRecords(archive, Runnable::run)
                 .writeRecord(new Checkpoint(new LogPosition(3, 1, 1), stateOf(RESTORED)))
                 .join();
-}
+    }
 
- private void assertFindsTheReplacement(LogFile log) throws IOException {
+    private void assertFindsTheReplacement(LogFile log) throws IOException {
         Node behind = new Node("a", a, log);
         Node replacement = new Node("b", bMoved.endpoint(), logOf(Chain.EMPTY), bMoved, cMoved);
         replacement.archived.store(bMoved);

@@ -1,7 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import tipfleet.protocol.chain.FeatureLevel;
-import tipfleet.protocol.chain.ChainEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +11,8 @@ import java.util.TreeMap;
 import tipfleet.coordinator.raft.Lineage.Point;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GenerationStart;
 
 /**
@@ -40,7 +40,7 @@ final class CommitHistory {
 
     int level = FeatureLevel.ONE;
 
- long lastCommitted;
+    long lastCommitted;
     long roundsConfirmed;
     String violation;
 

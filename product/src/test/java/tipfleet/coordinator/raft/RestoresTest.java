@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.testing.KnownIssue;
 
 /** Hosts, disks and replicas of a history that a restore has left. */
@@ -436,7 +436,7 @@ class RestoresTest {
 
     @Test
     void norDoesOneInAnArchiveThatLacksThoseClaims() {
- cluster.history.level = FeatureLevel.TWO;
+        cluster.history.level = FeatureLevel.TWO;
         Runnable putArchiveBack = cluster.archive.backUp();
         found(66, 0);
         old.forEach(SimulatedMachine::crash);

@@ -48,7 +48,6 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.RosterUpdate;
 import tipfleet.protocol.roster.Site;
-import tipfleet.testing.KnownIssue;
 
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
@@ -295,9 +294,9 @@ class CoordinatorTest implements Effects {
     void twoDrainsAtOnceLeaveOneOfTheLastTwoReplicasServing() {
         assertThat(coordinator.livePeers().serving()).hasSize(2);
 
-        raiseLevel();
- propose(TERM, new Command.Drain("first", true, true));
- propose(TERM, new Command.Drain("second", true, true));
+        propose(TERM, new Command.RaiseLevel(TERM, FeatureLevel.TWO));
+        propose(TERM, new Command.Drain("first", true, true));
+        propose(TERM, new Command.Drain("second", true, true));
         settle();
 
         assertThat(coordinator.livePeers().serving()).hasSize(1);

@@ -195,7 +195,16 @@ class ClusterFolderTest {
         URI restarted = serve(ApiServer.bind(network, 0));
 
         assertThat(withToken(revoked, "token", restarted)).isEqualTo(401);
-        assertThat(withToken(revoked, "token", serve(copy(SERVER)))).as("with no data folder").isEqualTo(200);
+    }
+
+    @Test
+    void andAtOneThatHasNoDataFolder() throws Exception {
+        Path revoked = copy(PUBLISHING);
+        cluster = backUpAndRevoke(PUBLISHING);
+
+        int status = withToken(revoked, "token", serve(copy(SERVER)));
+
+        KnownIssue.shows(() -> assertThat(status).isEqualTo(401));
     }
 
     private ClusterFolder backUpAndRevoke(CredentialHolder holder) throws Exception {
