@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.Haproxy;
 import tipfleet.lab.fleet.Nginx;
+import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.api.Sample;
@@ -73,7 +75,12 @@ class BalancerFilesIT {
         HttpServer replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         replica.createContext("/", HttpExchange::close);
         replica.createContext("/silent", _ -> {});
-        replica.createContext("/health/ready", exchange -> exchange.sendResponseHeaders(200, -1));
+        replica.createContext("/health/ready", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"status\":\"ready\"}".getBytes(StandardCharsets.UTF_8));
+            }
+        });
         replica.start();
         int port = FreePorts.findRange(1);
         try (Child _ = start(balancer, replica.getAddress().getPort(), port)) {
@@ -87,6 +94,11 @@ class BalancerFilesIT {
                     assertThat(refusal.at("/error/message")).endsWith("retry");
                 }
             }
+            try (Wire wire = new Wire(port)) {
+                Wire.Response refusal = wire.get("/v2/api?module=account");
+                assertThat(refusal.status()).isEqualTo(429);
+                assertThat(refusal.at("/message")).isEqualTo("NOTOK");
+            }
             try (Wire browser = new Wire(port)) {
                 Wire.Response stream = browser.get("/v1/stream", "Accept: text/event-stream");
                 assertThat(stream.status()).isEqualTo(200);
@@ -96,6 +108,26 @@ class BalancerFilesIT {
             }
         } finally {
             replica.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void clientsGoOnHearingThatTheLedgerIsLost(String balancer) throws Exception {
+        try (TestServer replica = new TestServer()) {
+            int port = FreePorts.findRange(1);
+            try (Child _ = start(balancer, replica.server.port(), port)) {
+                await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
+
+                replica.gate.ledger = LedgerStatus.LOST;
+
+                await().during(Duration.ofSeconds(2)).untilAsserted(() -> {
+                    try (Wire wire = new Wire(port)) {
+                        Wire.Response refusal = wire.get("/v1/tip");
+                        assertThat(refusal.at("/error/code")).isEqualTo("ledger_lost");
+                    }
+                });
+            }
         }
     }
 

@@ -96,8 +96,9 @@ class FrontDoorIT {
             replicas.getFirst().resume();
             soon().until(() -> get("/metrics").body().contains("tipfleet_gateway_replicas_ready 3.0"));
 
-            loseReplicasBehindBalancer();
-            soon().until(() -> get("/health/ready").status() == 503);
+            long lastDiedNanos = loseReplicasBehindBalancer();
+            Thread.sleep(Duration.ofSeconds(2).minusNanos(System.nanoTime() - lastDiedNanos));
+            assertThat(get("/health/ready").status()).isEqualTo(503);
         }
     }
 
@@ -239,7 +240,8 @@ class FrontDoorIT {
         return "";
     }
 
-    private void loseReplicasBehindBalancer() throws Exception {
+    /** Returns when the last one died. */
+    private long loseReplicasBehindBalancer() throws Exception {
         int port = fleet.settings().balancerPort();
         soon().until(() -> send(port, TIP).status() == 200);
         try (Wire stream = new Wire(port)) {
@@ -270,11 +272,13 @@ class FrontDoorIT {
         }
 
         replicas.get(2).kill();
+        long lastDiedNanos = System.nanoTime();
         // At once, while a balancer may still take that replica for healthy. Until it knows, its cache may answer.
         assertThat(send(port, uncachedCall()).status()).isEqualTo(429);
         api.check("POST", "/rpc", send(port, uncachedCall()));
         soon().until(() -> send(port, CALL).status() == 429);
         api.check("GET", "/v1/tip", send(port, TIP));
+        return lastDiedNanos;
     }
 
     private Response get(String target) throws IOException {

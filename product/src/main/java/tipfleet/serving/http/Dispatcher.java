@@ -193,12 +193,11 @@ final class Dispatcher {
                 unready -> pending.respond(0, out -> responses.readiness(out, pending, unready));
         if (port.draining) {
             tell.accept(Objects.requireNonNullElse(port.retiredFor, Refusals.STOPPING));
-        } else if (backend.refusesAsLost()) {
-            tell.accept(Refusals.LEDGER_LOST);
         } else if (surplus || (port.metrics.connections.get() >= port.limits.connections() && port.idle.size() == 0)) {
             tell.accept(Refusals.CONNECTIONS);
         } else {
-            backend.checkReady(ready -> tell.accept(ready ? null : Refusals.NOT_READY));
+            // A balancer may keep a server that says this, so that clients hear it. So it must be the only thing wrong.
+            backend.checkReady(ready -> tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? Refusals.LEDGER_LOST : null));
         }
     }
 
