@@ -19,6 +19,8 @@ public record CallDeadline(long arrivedNanos, long cheapNanos, long costlyNanos)
     /** A replica refuses a costly call by itself within 12 s, and a large answer then has to travel. */
     private static final long COSTLY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    private static final long ORDINARY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** Of a call that a client has been waiting for since then. */
     public static CallDeadline since(long arrivedNanos) {
         return new CallDeadline(arrivedNanos, arrivedNanos + CHEAP_NANOS, arrivedNanos + COSTLY_NANOS);
@@ -26,5 +28,10 @@ public record CallDeadline(long arrivedNanos, long cheapNanos, long costlyNanos)
 
     public static CallDeadline fromNow() {
         return since(System.nanoTime());
+    }
+
+    /** When to stop waiting for a proof of the tip that is asked for now. Even a late call gets time for an ordinary poll. */
+    public long proofDueNanos(long nowNanos) {
+        return nowNanos + Math.max(cheapNanos - nowNanos, ORDINARY_POLL_NANOS);
     }
 }

@@ -69,12 +69,13 @@ public final class Forwarder implements Backend {
     @Override
     public void answer(Call call, Recipient recipient) {
         requests++;
+        long proofDueNanos = call.deadline().proofDueNanos(nowNanos());
         TipId likelyTip = proofs.lastTip();
         if (likelyTip != null && pool.serving() > 0 && cache.has(likelyTip, call)) {
-            proofs.await(new CachedCall(call, recipient));
+            proofs.await(new CachedCall(call, recipient), proofDueNanos);
         } else {
             HedgedCall hedged = new HedgedCall(call, recipient, this);
-            proofs.await(hedged);
+            proofs.await(hedged, proofDueNanos);
             hedged.begin(likelyTip);
         }
     }
@@ -148,6 +149,7 @@ public final class Forwarder implements Backend {
     private void sweep() {
         long nowNanos = nowNanos();
         pool.check(nowNanos);
+        proofs.expire(nowNanos);
         cache.setLevel(pool.level());
         budget.earn(ANSWERS_PER_SWEEP);
         sweptRequests = requests;

@@ -2,6 +2,8 @@ package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;
@@ -25,7 +27,7 @@ public final class ProofQueue {
         void unproved(Refused why);
     }
 
-    private record Waiting(long ticket, Waiter waiter) {}
+    private record Waiting(long ticket, long deadlineNanos, Waiter waiter) {}
 
     private final TipProofs polls;
     private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
@@ -44,12 +46,12 @@ public final class ProofQueue {
         });
     }
 
-    public void await(Waiter waiter) {
+    public void await(Waiter waiter, long deadlineNanos) {
         // Set before the ticket is taken, so that the result which covers the ticket finds it set.
         if (!hasWaiters) {
             hasWaiters = true;
         }
-        queue.add(new Waiting(polls.ticket(), waiter));
+        queue.add(new Waiting(polls.ticket(), deadlineNanos, waiter));
     }
 
     /** The block that the last poll found, which the next will most likely find too. Null if it found none. */
@@ -62,6 +64,13 @@ public final class ProofQueue {
     /** That of the last proof which a waiter was given. */
     long generation() {
         return generation;
+    }
+
+    /** A poll ends within a second, which is too late for a call whose request has already waited for an earlier one. */
+    void expire(long nowNanos) {
+        List<Waiting> late = new ArrayList<>();
+        queue.removeIf(waiting -> nowNanos - waiting.deadlineNanos() > 0 && late.add(waiting));
+        late.forEach(waiting -> waiting.waiter().unproved(UNREACHABLE));
     }
 
     private void decide() {

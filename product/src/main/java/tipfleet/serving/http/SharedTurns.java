@@ -29,6 +29,9 @@ public final class SharedTurns {
 
     private static final int BYTES_IN_A_ROW = 1 << 20;
 
+    /** In a real overload every name is refused, and thousands of streams must not add a call each. */
+    private static final int MOST_REPEATS = 8;
+
     private record Key(Object question, String position) {}
 
     private record Member(Call call, Recipient recipient) {}
@@ -76,11 +79,12 @@ public final class SharedTurns {
             answerFrom(0, tip, answer.copy());
         }
 
-        /** The call took one client's share, which may be used up. So it is made again in each other's name, and then once more. */
+        /** The call took one client's share, which may be used up. So it is made again in a few others' names, and once more if there are no others. */
         @Override
         public void refused(Refused refused) {
             if (refused.code().equals(Refusals.OVERLOADED.code())
                     && payer < members.size()
+                    && refusedClients.size() < MOST_REPEATS
                     && System.nanoTime() - members.getFirst().call().deadline().cheapNanos() < 0) {
                 refusedClients.add(members.get(payer).call().client());
                 while (payer < members.size()

@@ -244,6 +244,16 @@ class GatewayTest {
     }
 
     @Test
+    void answeredCallWaitsForItsProofOnlyUntilItsDeadline() throws IOException {
+        front.holdingPolls = true;
+        front.awaitReady(2);
+        long sentNanos = front.clock.getAsLong();
+
+        assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo("coordinator_unreachable");
+        assertThat(Duration.ofNanos(front.clock.getAsLong() - sentNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void replicaOfAnotherFleetIsNeverAsked() throws IOException {
         try (var stray = new ScriptedReplica("stray", Network.loopback(Credentials.generate()))) {
             front.gateway.setReplicas(List.of(stray.endpoint(), second.endpoint()));

@@ -87,6 +87,21 @@ class SharedTurnsTest implements Backend, Recipient {
         assertThat(heard).isEqualTo(Collections.nCopies(450, "overloaded"));
     }
 
+    @Test
+    void aCrowdOfClientsMakesFewCallsInAnOverload() {
+        for (int i = 0; i < 250; i++) {
+            client = InetAddress.ofLiteral("192.0.2." + i);
+            ask(false, "9");
+        }
+
+        for (runLoop(); !calls.isEmpty(); runLoop()) {
+            calls.removeFirst().refused(Refusals.FLEET_FULL);
+        }
+
+        assertThat(payers).hasSizeLessThan(10);
+        assertThat(heard).hasSize(250);
+    }
+
     private void ask(boolean everyBlock, String position) {
         var route = new Route.Stream(everyBlock, null);
 
