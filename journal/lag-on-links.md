@@ -1,6 +1,6 @@
 # The lag of a link
 
-**Outcome:** a gateway sizes its pings, its windows and its patience by the delay that it sees on each link. A small replica now leaves an overload at loads where it used to stay in it. At higher loads, or with hundreds of links, it still stays.
+**Outcome:** in an overload a gateway steers each link's window to 50 ms of lag, to under one call if need be. Links ping and resend less the more of them a replica has. On one machine, small replicas with 90 links each now leave an overload by themselves. No cluster has confirmed that.
 
 ## The problem
 
@@ -24,7 +24,7 @@ These are single runs at 280 requests/s, after 5 s at 840, on a machine that oth
 
 Late pings and small windows need no new message, and refuse no burst, so those were built.
 
-## The rule
+## The first rule, which was not enough
 
 A link's *lag* is the lesser of its last two round trips, beyond the shortest that it has seen, and at most 300 ms. So one stall is no lag, and one quick reply ends it. A ping waits for twice the lag, and silence counts from its end.
 Past 100 ms, which is twice what full windows should cause, the window shrinks with the square of the lag.
@@ -53,8 +53,31 @@ three seeds, in requests a second. Calm is a median under 150 ms. The loads are 
 | As built, and refusals after 50 ms in an overload | 338 | 311 | 189 | 166 |
 | That, and no routine or repeated ping on a link that has just been heard | 338 | 311 | 273 | 166 |
 
-## What to try next
+With three real replicas, that rule took 25 s to leave a surge. After two of them had restarted, it had not left the overload a minute later: the median was 368 ms, and 0.9% failed.
 
-- The last two rows, on real processes. Only a ping clears a link's mark of being slow, so the last needs the lag to replace that mark.
-- Windows of less than one call, or one link for each gateway. Every row fails where one call for each link is over 250 ms of work.
-- An unready replica is still pinged every 50 ms on every link. With 90 links and these packets, that would fill the core of a replica that is trying to catch up.
+## The rules now
+
+A replica ends each window with its number of links, and with whether its host is easy, busy, or busy and late with a block. Release 0.7.0 ignores both fields, and counts as easy.
+
+| Rule | Why |
+| --- | --- |
+| Pings, resent packets, and on a busy host hedges, wait 1 ms for each link of the replica | A fleet at 55% tipped over unaided in three runs of three, with over 700 packets resent a second |
+| In an overload of a busy host, the window is steered to 50 ms of lag, and under one call the link pauses | One call on each of 90 links is already most of a client's patience |
+| The wait for room and two lags share 200 ms | A call for old history passes its replica's packets twice |
+| A queue is overloaded once it has been long for a second more than short, and a long lag counts | A link with three calls a second is never long for a whole second |
+| On a busy host, a round trip over 10 ms counts as distance only when it has come three times, within 3 ms | A link that opened to a full replica saw no lag, and widened its window by the queue |
+| While most links are overloaded, no call is hedged or parked | Each thread's budget earns 20 attempts a second by time alone, which is more than a thin thread has requests |
+| A busy replica that is over a second late with a block has its windows shrunk | Sleeping query threads saves nothing of what their packets cost |
+
+Gone are the extra cell for a saturated gateway, the pings to an unready replica, which now says when it is ready, and routine pings on a link that carries calls.
+
+## What failed, and what was not built
+
+- **A window that is a function of the lag,** also under one call. With its square or cube, all links closed and opened together. In simulation 90 links gave 360 timely answers a second of 520, and steering gives 524 of 524.
+- **Letting a high lag fade slowly.** That left the replica idle for a fifth of the time.
+- **Steering on any host.** A slow network or a full gateway would then choke links whose replica has time to spare. So if the bottleneck is not the replica's processor, only the first rule and the shorter wait act.
+- **The simulation missed the false distance,** since its links open in calm. Steering passed there, and on real processes answers still took 1.5 s. That rule and the use of the last round trip alone went in together, and ended it.
+- **One link for each gateway** was not built. It does nothing for many small gateways, so windows under one call were needed anyway, and it would put every call through one thread.
+- **A wait of 50 ms at all times** was not built. It would refuse any burst at a cold replica.
+- **A lower floor for old history** than 32 calls was not built. A machine that finishes 50 a second needs it, but [a floor of 8](admission.md#calls-for-old-history) choked real machines, whose calls are slow at any limit.
+- **Steering swings with 400 links** to a replica of 520 calls a second, since each has about one reply a second. In simulation it still recovers, but only half of a surge's answers are timely. The test stops at 200 links.

@@ -85,3 +85,7 @@
 - [Subscriptions within the documented limits exhausted the heap](subscriptions-exhaust-heap.md)
 - [Large answers were cut after status 200 when memory ran short](two-large-results-cut.md)
 - [A few WebSockets that sent fragmented messages exhausted the heap](websocket-fragments-exhaust-heap.md)
+- [Queries did not give way to imports under a quota, and gave way to a lost block for ever](imports-ignore-the-quota.md)
+- [A request could wait for proofs of the tip past its deadline](proof-outlasts-the-deadline.md)
+- [One refusal of a shared turn became a call for every client](streams-multiply-an-overload.md)
+- [HAProxy hid a lost ledger, and nginx refused Etherscan's requests in the wrong form](balancers-hide-refusals.md)

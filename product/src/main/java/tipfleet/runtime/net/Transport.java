@@ -184,8 +184,14 @@ public final class Transport {
      * ends must ask for it, since it also shortens the delay of acknowledgements.
      */
     public static void retransmitSoon(Channel connection) {
+        retransmitAfter(connection, 0);
+    }
+
+    /** The same with a longer wait, of up to 200 ms. */
+    public static void retransmitAfter(Channel connection, long nanos) {
         try {
-            connection.config().setOption(TCP_RTO_MIN_US, SHORTEST_RETRANSMISSION_MICROS);
+            connection.config().setOption(TCP_RTO_MIN_US, Math.max(SHORTEST_RETRANSMISSION_MICROS, (int)
+                    (nanos / 1000)));
         } catch (ChannelException _) {
             // The connection has ended, or Linux is older than 6.15.
         }

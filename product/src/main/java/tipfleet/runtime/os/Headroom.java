@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much processor time this machine or container has to spare, for work that can wait. A low priority does not do the same job,
+ * How much processor time this process's cores or its container's quota have to spare, for work that can wait. A low priority does not do the same job,
  * since what the kernel and the hypervisor spend on a thread's packets has no priority. Any thread may ask.
  */
 public final class Headroom {
@@ -30,6 +30,8 @@ public final class Headroom {
 
     private static @Nullable ProcessorTime before;
     private static double ownShare;
+    private static double ownCores;
+    private static long usedBeforeNanos;
     private static long beforeNanos;
     private static double idleShare = 1;
 
@@ -50,15 +52,29 @@ public final class Headroom {
         return idleShare() < BUSY_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
     }
 
+    /**
+     * The cores that this process's threads would get with no time left idle. A quota lowers that, and so does what its packets cost outside it.
+     * It is infinite if the process does too little to tell.
+     */
+    public static synchronized double obtainableCores() {
+        double busyShare = 1 - idleShare();
+        return ownShare > LEAST_OWN_SHARE && ownCores > 0 ? ownCores / busyShare : Double.POSITIVE_INFINITY;
+    }
+
     /** From 0 to 1, over the last period that has ended. Periods end only at calls, so a rare caller gets a long mean. */
     public static synchronized double idleShare() {
         long nowNanos = System.nanoTime();
         if (before == null || nowNanos - beforeNanos >= PERIOD_NANOS) {
             try {
-                ProcessorTime now = ProcessorTime.now();
+                ProcessorTime now = ProcessorTime.ofOwnCores();
                 // Under a container's quota, the JDK gives these as parts of the quota.
                 double unused = 1 - Math.max(0, SYSTEM.getCpuLoad());
-                ownShare = SYSTEM.getProcessCpuLoad();
+                long usedNanos = SYSTEM.getProcessCpuTime();
+                ownCores = before == null ? 0 : (double) (usedNanos - usedBeforeNanos) / (nowNanos - beforeNanos);
+                usedBeforeNanos = usedNanos;
+                ownShare = Math.max(
+                        SYSTEM.getProcessCpuLoad(),
+                        ownCores / Runtime.getRuntime().availableProcessors());
                 idleShare = before == null ? 1 : Math.min(unused, now.idleShareSince(before));
                 before = now;
                 beforeNanos = nowNanos;

@@ -39,7 +39,7 @@ public final class CallQueue<T extends CallQueue.Entry> {
         void expired();
     }
 
-    /** A queue must be long for this time to be an overload, and short for this time to be none again. */
+    /** A queue is an overload once it has been long for this much more time than short, and none again after the reverse. */
     static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Calls that were held up elsewhere, as by a pause, are still answered if the queue clears this soon. */
@@ -71,8 +71,10 @@ public final class CallQueue<T extends CallQueue.Entry> {
     private long fullPassNanos;
     private boolean overloaded;
 
-    /** When the queue last looked as {@link #overloaded} says. */
-    private long agreedNanos;
+    /** The time for which it has been long, less that for which it has been short, from 0 to {@link #LASTING_NANOS}. */
+    private long pressureNanos;
+
+    private long observedNanos;
 
     private record Asker(InetAddress client, CostClass cost) {}
 
@@ -140,20 +142,33 @@ public final class CallQueue<T extends CallQueue.Entry> {
 
     /** Refuses the calls that are out of time. Call it every few milliseconds while any are waiting. */
     public void expire(long nowNanos) {
-        if (size == 0 || nowNanos - standingSinceNanos < GRACE_NANOS) {
+        expire(nowNanos, 0, false);
+    }
+
+    /**
+     * The same before a further queue. Call it also while none is waiting.
+     *
+     * @param laterNanos what a call will wait there, which counts towards a long wait
+     * @param isLongThere whether that queue alone makes this one long
+     */
+    public void expire(long nowNanos, long laterNanos, boolean isLongThere) {
+        if (size == 0 || (!overloaded && nowNanos - standingSinceNanos < GRACE_NANOS)) {
+            observe(isLongThere, nowNanos);
             return;
         }
         List<T> expired = new ArrayList<>();
-        boolean isLong = false;
+        boolean isLong = isLongThere;
+        // A queue that seldom starts a call would otherwise keep its few until they were sure to be asked for twice.
+        earlyRefusals = overloaded ? Math.max(earlyRefusals, earlyRefusalsPerStart) : 0;
         boolean fullPass = nowNanos - fullPassNanos >= FULL_PASS_NANOS;
         fullPassNanos = fullPass ? nowNanos : fullPassNanos;
         for (Lane lane : turns) {
             for (var places = lane.places.iterator(); places.hasNext(); ) {
                 Place<T> place = places.next();
-                boolean waitedLong = nowNanos - place.sinceNanos() > longWaitNanos;
+                boolean waitedLong = nowNanos - place.sinceNanos() + laterNanos > longWaitNanos;
                 isLong |= waitedLong;
                 if (isTooLate(place.entry(), nowNanos)) {
-                    overloaded |= waitedLong && place.equals(lane.places.peek());
+                    pressureNanos = waitedLong && place.equals(lane.places.peek()) ? LASTING_NANOS : pressureNanos;
                 } else if (waitedLong && earlyRefusals > 0) {
                     earlyRefusals--;
                 } else if (fullPass) {
@@ -173,10 +188,10 @@ public final class CallQueue<T extends CallQueue.Entry> {
     }
 
     private void observe(boolean isLong, long nowNanos) {
-        if (isLong == overloaded || nowNanos - agreedNanos >= LASTING_NANOS) {
-            overloaded = isLong;
-            agreedNanos = nowNanos;
-        }
+        long passedNanos = Math.clamp(nowNanos - observedNanos, 0, LASTING_NANOS);
+        observedNanos = nowNanos;
+        pressureNanos = Math.clamp(pressureNanos + (isLong ? passedNanos : -passedNanos), 0, LASTING_NANOS);
+        overloaded = pressureNanos == LASTING_NANOS || (overloaded && pressureNanos > 0);
     }
 
     @SuppressWarnings("EnumOrdinal") // A table that lives and dies with this process.

@@ -9,6 +9,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 
@@ -32,8 +34,8 @@ public final class ImportsFirst {
         /** A staged block, or one below the head. A fork's blocks come in a burst, and the lateness with each adds up. */
         BRANCH(0.4, 50 * Timing.MILLISECOND, 30 * Timing.SECOND),
 
-        /** The ledger's newest block, as every replica does for a while. */
-        HEAD(0.4, Timing.SECOND, Timing.NEVER);
+        /** The ledger's newest block, as every replica does for a while. If nothing is stored in 30 s, the block is lost or the disk full, and queries are not the cause. */
+        HEAD(0.4, Timing.SECOND, 30 * Timing.SECOND);
 
         final double share;
         private final long fromNanos;
@@ -59,15 +61,30 @@ public final class ImportsFirst {
 
     private static final ThreadLocal<@Nullable Paid> PAID = new ThreadLocal<>();
 
-    private final int cores;
+    private final DoubleSupplier cores;
+    private final LongSupplier clock;
     private final Collection<EventLoop> loops;
     private final Map<Lack, Spell> spells = new ConcurrentSkipListMap<>();
-    private volatile long overloadedUntilNanos = System.nanoTime();
+    private volatile long overloadedUntilNanos;
+    private long heldOrder;
 
-    /** @param loops the query loops, as they come to exist */
-    public ImportsFirst(int cores, Collection<EventLoop> loops) {
+    /**
+     * @param cores what the process can get, which may be a part of one
+     * @param loops the query loops, as they come to exist
+     */
+    public ImportsFirst(DoubleSupplier cores, Collection<EventLoop> loops, LongSupplier clock) {
+        this.clock = clock;
+        overloadedUntilNanos = clock.getAsLong();
         this.cores = cores;
         this.loops = loops;
+    }
+
+    /** Says the order of the newest block that is held. While that grows, a lasting lack of the head goes on limiting queries. */
+    public synchronized void setHeld(long order) {
+        if (order != heldOrder) {
+            heldOrder = order;
+            spells.computeIfPresent(Lack.HEAD, (_, spell) -> spell.isOver() ? null : spell);
+        }
     }
 
     public synchronized void setLacking(Lack lack, boolean lacking) {
@@ -88,6 +105,16 @@ public final class ImportsFirst {
      */
     public void overloaded(long nowNanos) {
         overloadedUntilNanos = nowNanos + Timing.SECOND;
+    }
+
+    /** Whether a block has been lacking for over a second. Gateways must then hold back too, since no sleep saves what their packets cost. */
+    public boolean isFarBehind() {
+        for (Spell spell : spells.values()) {
+            if (clock.getAsLong() - spell.beganNanos >= Timing.SECOND && !spell.isOver()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** While the replica is late, sleeps for what the calling thread has used beyond the queries' share. Says whether it slept. */
@@ -113,7 +140,7 @@ public final class ImportsFirst {
 
     private final class Spell {
         private final Lack lack;
-        private final long beganNanos = System.nanoTime();
+        private final long beganNanos = clock.getAsLong();
         private final AtomicLong paidUntilNanos = new AtomicLong(beganNanos);
         private volatile boolean ended;
 
@@ -122,21 +149,21 @@ public final class ImportsFirst {
         }
 
         boolean isInForce() {
-            long nowNanos = System.nanoTime();
+            long nowNanos = clock.getAsLong();
             return (nowNanos - beganNanos >= lack.fromNanos || nowNanos - overloadedUntilNanos < 0) && !isOver();
         }
 
         boolean isOver() {
-            return ended || System.nanoTime() - beganNanos >= lack.untilNanos;
+            return ended || clock.getAsLong() - beganNanos >= lack.untilNanos;
         }
 
         /** A debt ends with the spell. */
         boolean sleepFor(long usedNanos) {
-            long nowNanos = System.nanoTime();
-            long costNanos = (long) (usedNanos / lack.share / cores);
+            long nowNanos = clock.getAsLong();
+            long costNanos = (long) (usedNanos / lack.share / cores.getAsDouble());
             long untilNanos = paidUntilNanos.updateAndGet(
                     paid -> Math.max(paid, nowNanos - Math.max(STEP_NANOS, usedNanos)) + costNanos);
-            for (long left = untilNanos - nowNanos; left > 0 && !isOver(); left = untilNanos - System.nanoTime()) {
+            for (long left = untilNanos - nowNanos; left > 0 && !isOver(); left = untilNanos - clock.getAsLong()) {
                 LockSupport.parkNanos(Math.min(left, STEP_NANOS));
             }
             return untilNanos > nowNanos;

@@ -20,7 +20,12 @@ public interface Backend {
     /** Whether a query would be answered now, as far as is known. */
     boolean ready();
 
-    /** Finds out, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
+    /** Whether queries should give way, since a replica has been waiting for a block for long. */
+    default boolean isLateWithBlock() {
+        return false;
+    }
+
+    /** Finds out whether it is {@link #ready}, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
     default void checkReady(Consumer<Boolean> callback) {
         callback.accept(ready());
     }

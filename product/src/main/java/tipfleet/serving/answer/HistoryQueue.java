@@ -18,7 +18,8 @@ import tipfleet.serving.query.CostClass;
  * another machine. Calls that this disk can answer never do, so in an overload they go first. That loop owns it.
  */
 final class HistoryQueue {
-    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** With the 180 ms that the limit aims at, a call still ends before its client asks again. */
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A refused call has been tried once, and its client comes back. More than one for each answer would leave no time for answers. */
     private static final int EARLY_REFUSALS = 1;

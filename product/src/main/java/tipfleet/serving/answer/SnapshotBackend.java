@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
@@ -73,6 +74,11 @@ public final class SnapshotBackend implements Backend {
         return gate.ready() && !source.isHung();
     }
 
+    @Override
+    public boolean isLateWithBlock() {
+        return source.importsFirst.isFarBehind();
+    }
+
     /** An idle replica does not poll, and its lease says only that it reaches the leader. So the check proves the tip. */
     @Override
     public void checkReady(Consumer<Boolean> callback) {
@@ -92,7 +98,14 @@ public final class SnapshotBackend implements Backend {
         if (unasked.isEmpty()) {
             loop.execute(this::askGate);
         }
-        unasked.add(new Waiting(call, recipient));
+        Waiting waiting = new Waiting(call, recipient);
+        unasked.add(waiting);
+        long nowNanos = System.nanoTime();
+        long leftNanos = call.deadline().proofDueNanos(nowNanos) - nowNanos;
+        // The gate decides within about a second, so only a call whose request has waited already needs a timer.
+        if (leftNanos < CallDeadline.PATIENCE_NANOS && !loop.isShuttingDown()) {
+            loop.schedule(() -> waiting.refuseIfUndecided(Refusals.TOO_SLOW), leftNanos, TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Answers from the block that a gateway has named. That is no proof of the tip, so only a gateway may call it. */
@@ -146,12 +159,16 @@ public final class SnapshotBackend implements Backend {
         long nowNanos = System.nanoTime();
         source.metrics.waitedForGate(calls.size(), nowNanos - askedNanos);
         switch (admission) {
-            case Refused refused -> calls.forEach(waiting -> waiting.recipient.refused(refused));
+            case Refused refused -> calls.forEach(waiting -> waiting.refuseIfUndecided(refused));
             case Admitted admitted -> {
                 var pin = new SharedPin(admitted, calls.size());
                 for (Waiting waiting : calls) {
                     waiting.pin = pin;
-                    queue.add(waiting, nowNanos);
+                    if (waiting.refused) {
+                        waiting.unpin();
+                    } else {
+                        queue.add(waiting, nowNanos);
+                    }
                 }
                 if (!answering) {
                     answerForASlice();
@@ -239,9 +256,19 @@ public final class SnapshotBackend implements Backend {
         @Nullable
         SharedPin pin;
 
+        /** Before the gate had admitted it. */
+        boolean refused;
+
         Waiting(Call call, Recipient recipient) {
             this.call = call;
             this.recipient = recipient;
+        }
+
+        void refuseIfUndecided(Refused why) {
+            if (pin == null && !refused) {
+                refused = true;
+                recipient.refused(why);
+            }
         }
 
         Admitted admitted() {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.runtime.os.ShortSlices;
 import tipfleet.serving.admission.CostlyPace;
@@ -63,7 +64,8 @@ public final class SnapshotSource {
             TipGate gate, RpcHandler rpc, QueryMetrics metrics, Duration queueDelay, boolean serveLost, int cores) {
 
         costlyPace = new CostlyPace(cores, System.nanoTime());
-        importsFirst = new ImportsFirst(cores, backends.keySet());
+        importsFirst = new ImportsFirst(
+                () -> Math.min(cores, Headroom.obtainableCores()), backends.keySet(), System::nanoTime);
         readers = Workers.threads(Math.max(4, cores), LowPriority.threads("reader", READER_NICE));
         this.cores = cores;
         this.gate = gate;

@@ -219,21 +219,26 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         if (spent) {
             return;
         }
+        if (causeIsFleetWide() && forwarder.pool.isOverloaded() && !isRunning()) {
+            refuse(noAnswer());
+            return;
+        }
         boolean extra = !attempts.isEmpty();
         ReplicaLink link =
                 extra && !forwarder.budget.canPay(!causeIsFleetWide()) ? null : chooseForRetry(nowNanos, mayRepeat);
-        if (link == null) {
+        if (link == null && forwarder.pool.isOverloaded() && !isRunning()) {
+            refuse(noAnswer());
+            return;
+        } else if (link == null) {
             forwarder.watch(this);
             return;
         }
         if (extra) {
             forwarder.budget.pay();
             forwarder.metrics.retries.inc();
-        }
-        if (extra) {
             forwarder.watch(this);
         }
-        if (link.hasRoom()) {
+        if (link.hasRoom(nowNanos)) {
             send(link, nowNanos);
         } else {
             queued = true;
@@ -263,6 +268,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             }
         }
         if (attempts.size() > MAX_HEDGES
+                || forwarder.pool.isOverloaded()
                 || nowNanos - arrivedNanos >= PATIENCE_NANOS
                 || !forwarder.budget.canPay(false)) {
             return;
@@ -351,7 +357,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
     private Refused noAnswer() {
         Refused none = Refusals.NO_REPLICA;
         if (lastRefusal == null) {
-            return attempts.isEmpty() && forwarder.pool.serving() > 0 ? Refusals.FLEET_FULL : none;
+            boolean full = forwarder.pool.isOverloaded() || (attempts.isEmpty() && forwarder.pool.serving() > 0);
+            return full ? Refusals.FLEET_FULL : none;
         }
         String code = causeIsFleetWide() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
         return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");
@@ -393,7 +400,8 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
             this.link = link;
             this.sentNanos = sentNanos;
             // Stalls come together when a block arrives, so a hedge is given less time than a first attempt.
-            lateAtNanos = sentNanos + forwarder.hedging.delayNanos() / (isRunning() ? 2 : 1);
+            lateAtNanos = sentNanos
+                    + Math.max(forwarder.hedging.delayNanos() / (isRunning() ? 2 : 1), link.leastHedgeDelayNanos());
         }
 
         boolean isLate(long nowNanos) {

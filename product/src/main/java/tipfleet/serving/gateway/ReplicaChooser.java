@@ -65,7 +65,9 @@ final class ReplicaChooser {
         ReplicaLink open = nowNanos - batchNanos < LinkPacer.TICK_NANOS && batchCalls < MAX_BATCH ? batchLink : null;
         if (shard == ANY_SHARD
                 && open != null
-                && (batchIsLastResort ? needed && open.hasRoom() && choice.isOpen(open) : choice.isWarm(open))) {
+                && (batchIsLastResort
+                        ? needed && open.hasRoom(nowNanos) && choice.isOpen(open)
+                        : choice.isWarm(open))) {
             batchCalls++;
             return open;
         }
@@ -90,16 +92,6 @@ final class ReplicaChooser {
         Read<?> read = route.read();
         ReadKey key = read == null ? null : read.key();
         return key == null ? ANY_SHARD : key.shard(shards);
-    }
-
-    /** Of two drawn at random, the one with less load. So a stalled replica collects few calls from the first. */
-    private static @Nullable ReplicaLink betterOfTwo(List<ReplicaLink> links, Predicate<ReplicaLink> usable) {
-        ReplicaLink first = draw(links, usable);
-        if (first == null || first.load() == 0) {
-            return first;
-        }
-        ReplicaLink second = draw(links, link -> !link.equals(first) && usable.test(link));
-        return second != null && second.load() < first.load() ? second : first;
     }
 
     /** Only the last draw begins a search. Otherwise the replica after a run of unusable ones would get all their calls. */
@@ -145,8 +137,10 @@ final class ReplicaChooser {
             return keepsUp(link) && !link.isResting(cost, nowNanos) && replicas.warmth(link) > warmEnough;
         }
 
+        /** In an overload no replica does better than to have room, so a call leaves its zone only for that. */
         boolean keepsUp(ReplicaLink link) {
-            return link.keepsUp(nowNanos, lateNanos) && isOpen(link);
+            return (replicas.isOverloaded() ? link.hasRoom(nowNanos) : link.keepsUp(nowNanos, lateNanos))
+                    && isOpen(link);
         }
 
         boolean isOpen(ReplicaLink link) {
@@ -180,11 +174,21 @@ final class ReplicaChooser {
                 return link;
             }
             ReplicaLink behind = leastLoaded(owners, replicas::openTo);
-            if (behind != null && (behind.hasRoom() || !replicas.hasTimeToSpare())) {
+            if (behind != null && (behind.hasRoom(nowNanos) || !replicas.hasTimeToSpare())) {
                 return needed ? behind : null;
             }
             link = standIn(shard, this::keepsUp);
             return link != null || !needed ? link : behind != null ? behind : anyReplica();
+        }
+
+        /** Of two drawn at random, the one with less load. So a stalled replica collects few calls from the first. */
+        private @Nullable ReplicaLink betterOfTwo(List<ReplicaLink> links, Predicate<ReplicaLink> usable) {
+            ReplicaLink first = draw(links, usable);
+            if (first == null || first.load(nowNanos) == 0) {
+                return first;
+            }
+            ReplicaLink second = draw(links, link -> !link.equals(first) && usable.test(link));
+            return second != null && second.load(nowNanos) < first.load(nowNanos) ? second : first;
         }
 
         /** Two draws will not do here: with most replicas cold, they would often miss the few that can take the call. */
@@ -192,7 +196,7 @@ final class ReplicaChooser {
             ReplicaLink best = null;
             for (T candidate : candidates) {
                 ReplicaLink link = linkOf.apply(candidate);
-                if (link != null && isOpen(link) && (best == null || link.load() < best.load())) {
+                if (link != null && isOpen(link) && (best == null || link.load(nowNanos) < best.load(nowNanos))) {
                     best = link;
                 }
             }

@@ -21,11 +21,6 @@ import tipfleet.serving.query.CostClass;
  * thread may ask for {@link #serving}, {@link #isReady}, {@link #queued} and {@link #health}.
  */
 final class ReplicaPool implements AutoCloseable {
-    /** A replica that is not ready is asked again this often, in a small fleet. It also says so by itself at each new tip. */
-    private static final long UNREADY_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    private static final int SMALL_FLEET = 50;
-
     /** A share is in trouble when fewer than one link in this many is of use. */
     private static final int TROUBLE_RATIO = 4;
 
@@ -58,6 +53,7 @@ final class ReplicaPool implements AutoCloseable {
     private final Map<String, ReplicaLink> openById = new HashMap<>();
     private int bestCallsPerSecond = 1;
     private boolean saturated;
+    private boolean overloaded;
     private boolean timeToSpare;
     private LedgerStatus ledger = LedgerStatus.FOLLOWED;
 
@@ -117,6 +113,11 @@ final class ReplicaPool implements AutoCloseable {
         return saturated;
     }
 
+    /** Whether most links were in an overload, so that a second attempt would only take another call's place. */
+    boolean isOverloaded() {
+        return overloaded;
+    }
+
     /** Whether most links had room, and had refused no look-up lately. */
     boolean hasTimeToSpare() {
         return timeToSpare;
@@ -163,15 +164,14 @@ final class ReplicaPool implements AutoCloseable {
     /** Call it every few milliseconds. */
     void check(long nowNanos) {
         share(nowNanos);
-        long unreadyPingNanos = UNREADY_PING_NANOS * Math.max(1, links.size() / SMALL_FLEET);
         for (ReplicaLink link : links) {
-            link.check(nowNanos, unreadyPingNanos);
+            link.check(nowNanos);
             countBytes(link);
         }
         sort(nowNanos);
         // A check may move calls to other links, and so take up a new share.
         for (ReplicaLink link : List.copyOf(retiring)) {
-            link.check(nowNanos, unreadyPingNanos);
+            link.check(nowNanos);
             if (link.outstanding() == 0) {
                 link.close();
                 retiring.remove(link);
@@ -220,9 +220,13 @@ final class ReplicaPool implements AutoCloseable {
         int withRoom = 0;
         int atEase = 0;
         int waiting = 0;
+        int overloadedMajority = 0;
         bestCallsPerSecond = 1;
         for (ReplicaLink link : links) {
             unconnected += link.isConnected() ? 0 : 1;
+            if (link.isReady()) {
+                overloadedMajority += link.isOverloaded() ? 1 : -1;
+            }
             if (link.isServing(nowNanos)) {
                 open.add(link);
                 if (isNear(link)) {
@@ -230,8 +234,8 @@ final class ReplicaPool implements AutoCloseable {
                 }
                 openById.put(link.replicaId(), link);
                 openByCell.get(share.owners().cellOf(link.replicaId())).add(link);
-                withRoom += link.hasRoom() ? 1 : 0;
-                atEase += link.hasRoom() && !link.isResting(CostClass.POINT, nowNanos) ? 1 : 0;
+                withRoom += link.hasRoom(nowNanos) ? 1 : 0;
+                atEase += link.hasRoom(nowNanos) && !link.isResting(CostClass.POINT, nowNanos) ? 1 : 0;
                 waiting += link.queued();
                 bestCallsPerSecond = Math.max(bestCallsPerSecond, link.bestCallsPerSecond());
             } else if (link.ageNanos(nowNanos) < DIALLING_NANOS) {
@@ -252,15 +256,14 @@ final class ReplicaPool implements AutoCloseable {
         serving = open.size();
         queued = waiting;
         saturated = withRoom == 0;
-        timeToSpare = 2 * atEase > open.size();
+        overloaded = overloadedMajority > 0;
+        timeToSpare = !overloaded && 2 * atEase > open.size();
         if (open.isEmpty()) {
             noneServedNanos = nowNanos;
         } else {
             set.sawServing(nowNanos);
         }
-        health = isFew(open.size() + dialling)
-                ? Health.DEAD
-                : isFew(withRoom + dialling) ? Health.SATURATED : Health.WELL;
+        health = isFew(open.size() + dialling) ? Health.DEAD : Health.WELL;
     }
 
     private boolean isFew(int count) {

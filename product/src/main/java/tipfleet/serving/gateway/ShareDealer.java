@@ -37,8 +37,6 @@ final class ShareDealer {
     /** How a share is coping. */
     enum Health {
         WELL,
-        /** Its replicas serve, but few of them keep up. */
-        SATURATED,
         /** Few of its replicas serve. */
         DEAD
     }
@@ -133,14 +131,14 @@ final class ShareDealer {
         return Arrays.stream(parts).map(part -> part / kept).toArray();
     }
 
-    /** When the whole fleet is saturated, more links only cost more. So saturation adds one cell, and death any number. */
+    /** Only death adds cells. In an overload, more links would only mean more packets. */
     private void widen(Health health, int cells, long nowNanos) {
         if (health == Health.WELL) {
             extraCells = nowNanos - troubledNanos < LINGER_NANOS ? extraCells : 0;
             return;
         }
         troubledNanos = nowNanos;
-        if (nowNanos - widenedNanos >= WIDENING_NANOS && extraCells < (health == Health.DEAD ? cells : 1)) {
+        if (nowNanos - widenedNanos >= WIDENING_NANOS && extraCells < cells) {
             widenedNanos = nowNanos;
             extraCells++;
         }

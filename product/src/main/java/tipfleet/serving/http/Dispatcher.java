@@ -197,7 +197,8 @@ final class Dispatcher {
             tell.accept(Refusals.CONNECTIONS);
         } else {
             // A balancer may keep a server that says this, so that clients hear it. So it must be the only thing wrong.
-            backend.checkReady(ready -> tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? Refusals.LEDGER_LOST : null));
+            backend.checkReady(ready ->
+                    tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? Refusals.LEDGER_LOST : null));
         }
     }
 

@@ -25,6 +25,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.PeerLevels;
 import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
@@ -45,8 +46,11 @@ import tipfleet.serving.http.Upgrade;
  * the last, so small answers pass it.
  */
 final class GatewayLink extends LinkFrames.Reader {
-    /** A gateway pings every second. */
+    /** A gateway calls or pings at least every 2 s. */
     private static final long SILENCE_SECONDS = 10;
+
+    /** A replica that is not ready looks this often whether it has become so. Pings from every link would fill its core. */
+    private static final long UNREADY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int USUAL_ANSWER_BYTES = 4096;
 
@@ -75,6 +79,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private @Nullable ReplicaStatus said;
     private boolean draining;
     private int ticks;
+    private long spacingNanos;
 
     private GatewayLink(Channel channel, LinkUpgrade replica, Backend backend) {
         this.channel = channel;
@@ -302,6 +307,12 @@ final class GatewayLink extends LinkFrames.Reader {
         if (batch != null || windowDue) {
             write();
         }
+        if (!status.ready()
+                && !draining
+                && channel.isActive()
+                && !channel.eventLoop().isShuttingDown()) {
+            flushWithin(UNREADY_NANOS);
+        }
     }
 
     private ChannelFuture write() {
@@ -309,7 +320,14 @@ final class GatewayLink extends LinkFrames.Reader {
 
         if (takesWindows) {
             windowDue = false;
-            account.window().write(whole);
+            HostLoad host =
+                    !Headroom.isBusy() ? HostLoad.EASY : backend.isLateWithBlock() ? HostLoad.BEHIND : HostLoad.BUSY;
+            LinkWindow window = account.window(host);
+            window.write(whole);
+            if (window.spacingNanos() != spacingNanos) {
+                spacingNanos = window.spacingNanos();
+                Transport.retransmitAfter(channel, spacingNanos);
+            }
         }
         batch = null;
         return channel.writeAndFlush(whole);

@@ -30,7 +30,7 @@ import tipfleet.serving.answer.CallDeadline;
  *          PING                                         asks for a STATUS
  * replica  NAME     id machine[8] takesClients[1]       its first frame; only 0.6.0 reads the rest: 0 and true
  *          STATUS   ready[1] warns[1] ticks[1] lost[1] level[1] asked[1]   also whenever it changes; see PacketRate
- *          WINDOW   settled[4] size[4] speed[4]         ends each write, except to 0.6.0; see WindowSizer
+ *          WINDOW   settled[4] size[4] speed[4] load[1] links[4]   ends each write, except to 0.6.0; see WindowSizer
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
  *          PIECE    id[4] more of the body
  *          COSTLY   id[4]                               the call may take long, and would anywhere

@@ -5,16 +5,26 @@ import java.util.concurrent.TimeUnit;
 
 /** What one connection shows a gateway of how promptly its replica replies. Pure. */
 final class LinkTimes {
-    /** A link whose last ping took longer is slow or lossy, though it is idle. It is pinged again until it is not. */
+    /** A link whose last ping took longer is slow or lossy, though it is idle. It counts as slow until a reply is quick. */
     private static final long SLOW_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** So a replica gets at most 100 pings a second that no late call has caused. */
+    private static final int SPACINGS_BETWEEN_PINGS = 10;
 
     /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
     private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     /** Two long stalls in a row must not hide a third for long. */
     private static final long LONGEST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A round trip within one region. */
+    private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final int REPEATS_UNTIL_TRUSTED = 3;
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -33,7 +43,12 @@ final class LinkTimes {
     private boolean pinging;
     private int pingedId;
     private long pingedNanos;
-    private long roundTripNanos;
+
+    /** The shortest that a ping or a later call has taken, or 0 if no ping has been timed, and how many have taken about as long. */
+    private long shortestNanos;
+
+    private int repeats;
+    private long longestTrustedNanos = NEAR_NANOS;
     private long slowPingNanos;
 
     /** When the first and the last of a row of slow pings were answered. */
@@ -50,13 +65,32 @@ final class LinkTimes {
     private long lastLagNanos;
     private long lagTimedNanos = Long.MIN_VALUE;
 
+    private long spacingNanos;
+    private HostLoad host = HostLoad.EASY;
+
+    /** Says whether the {@link LinkWindow#spacingNanos} has changed. */
+    boolean told(LinkWindow window) {
+        boolean changed = window.spacingNanos() != spacingNanos;
+        spacingNanos = window.spacingNanos();
+        host = window.host();
+        return changed;
+    }
+
     void setGathering(long nanos) {
         gatheringNanos = nanos;
     }
 
-    /** The shortest that a ping has taken, or 0 if none has been timed. */
+    /**
+     * What the distance alone takes. A link that opens to a busy replica has only slow replies, and if those passed for distance, its
+     * window would grow with the queue. But distance takes the same time again and again, and a queue does not.
+     */
     long roundTripNanos() {
-        return roundTripNanos;
+        return host == HostLoad.EASY ? shortestNanos : Math.min(shortestNanos, longestTrustedNanos);
+    }
+
+    /** What the last round trip took beyond that. */
+    long lastLagNanos() {
+        return Math.clamp(lastLagNanos, 0, LONGEST_LAG_NANOS);
     }
 
     /**
@@ -74,7 +108,9 @@ final class LinkTimes {
 
     /** Beyond the round trip and the lag. */
     long silenceNanos(long nowNanos) {
-        return waitingNanos == NOT_WAITING ? 0 : Math.max(0, nowNanos - waitingNanos - roundTripNanos - lagNanos());
+        return waitingNanos == NOT_WAITING
+                ? 0
+                : Math.max(0, nowNanos - waitingNanos - Math.max(shortestNanos, roundTripNanos() + lagNanos()));
     }
 
     /** The least that a new call would wait to be read, as far as is known. */
@@ -94,13 +130,16 @@ final class LinkTimes {
 
     /** A ping behind a call that is only as late as the last ones would say nothing, and double the packets that make them late. */
     private long patienceNanos() {
-        return PROBE_NANOS + gatheringNanos + 2 * lagNanos();
+        return Math.clamp(spacingNanos, PROBE_NANOS, ReplicaLink.DEAD_SILENCE_NANOS / 2)
+                + gatheringNanos
+                + 2 * lagNanos();
     }
 
-    boolean needsPing(long nowNanos, long everyNanos) {
+    /** A link that carries calls needs no routine ping, since each reply would bring a change of status. */
+    boolean needsPing(long nowNanos) {
         return owedNanos(nowNanos) > patienceNanos()
                 || mayHaveRecovered(nowNanos)
-                || nowNanos - pingedNanos > everyNanos;
+                || nowNanos - lastTimedNanos() > Math.max(PING_NANOS, SPACINGS_BETWEEN_PINGS * spacingNanos);
     }
 
     /**
@@ -108,7 +147,13 @@ final class LinkTimes {
      * their pings alone would keep it full.
      */
     private boolean mayHaveRecovered(long nowNanos) {
-        return slowPingNanos > 0 && nowNanos - lastSlowNanos >= lastSlowNanos - firstSlowNanos;
+        return slowPingNanos > 0
+                && nowNanos - lastSlowNanos >= lastSlowNanos - firstSlowNanos
+                && nowNanos - lastTimedNanos() >= SPACINGS_BETWEEN_PINGS * spacingNanos;
+    }
+
+    private long lastTimedNanos() {
+        return Math.max(pingedNanos, lagTimedNanos);
     }
 
     /** Returns false if a ping is out already. */
@@ -149,8 +194,19 @@ final class LinkTimes {
     private void timeLag(long sentNanos) {
         if (sentNanos >= lagTimedNanos) {
             earlierLagNanos = lastLagNanos;
-            lastLagNanos = heardNanos - sentNanos - roundTripNanos;
+            long tookNanos = heardNanos - sentNanos;
+            timeDistance(tookNanos);
+            slowPingNanos = tookNanos > SLOW_PING_NANOS ? slowPingNanos : 0;
+            lastLagNanos = tookNanos - roundTripNanos();
             lagTimedNanos = heardNanos;
+        }
+    }
+
+    private void timeDistance(long tookNanos) {
+        repeats = tookNanos < shortestNanos - JITTER_NANOS ? 0 : repeats;
+        shortestNanos = Math.min(shortestNanos, tookNanos);
+        if (tookNanos <= shortestNanos + JITTER_NANOS && ++repeats == REPEATS_UNTIL_TRUSTED) {
+            longestTrustedNanos = shortestNanos;
         }
     }
 
@@ -162,7 +218,7 @@ final class LinkTimes {
             firstSlowNanos = slowPingNanos == 0 ? heardNanos : firstSlowNanos;
             lastSlowNanos = heardNanos;
             slowPingNanos = tookNanos > SLOW_PING_NANOS ? tookNanos : 0;
-            roundTripNanos = roundTripNanos == 0 ? tookNanos : Math.min(roundTripNanos, tookNanos);
+            shortestNanos = shortestNanos == 0 ? tookNanos : shortestNanos;
             timeLag(pingedNanos);
             reached(pingedId);
         }

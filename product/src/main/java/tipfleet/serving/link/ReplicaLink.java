@@ -26,6 +26,7 @@ import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.PeerLevels;
+import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.CallQueue;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -56,7 +57,6 @@ public final class ReplicaLink implements AutoCloseable {
     /** A new connection finds a healed network sooner than an old one, which has been backing off. */
     private static final long REDIAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CANCEL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int FIRST_BUFFER_BYTES = 512;
     private static final Refused BROKEN = new Refused("link_broken", "the link to the replica broke");
@@ -176,17 +176,27 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** Whether a call would be begun within about {@code lateNanos}. */
     public boolean keepsUp(long nowNanos, long lateNanos) {
-        return queue.load() < 0.5 && times.delayNanos(nowNanos) < lateNanos;
+        return queue.load(nowNanos) < 0.5 && times.delayNanos(nowNanos) < lateNanos;
     }
 
     /** Whether a call may be sent now. If not, {@link #enqueue} it. */
-    public boolean hasRoom() {
-        return queue.hasRoom();
+    public boolean hasRoom(long nowNanos) {
+        return queue.hasRoom(nowNanos);
+    }
+
+    /** Whether calls have been queueing for a while, here or on their way. */
+    public boolean isOverloaded() {
+        return queue.waiting.isOverloaded();
+    }
+
+    /** Busy replicas stall together, as when they seal, and early hedges from all of their links would fill them. */
+    public long leastHedgeDelayNanos() {
+        return queue.leastHedgeDelayNanos();
     }
 
     /** What a new call would wait, in windows. Every replica's windows take it about the same time. */
-    public double load() {
-        return queue.load() + (double) times.slowPingNanos() / WindowSizer.WORK_NANOS;
+    public double load(long nowNanos) {
+        return queue.load(nowNanos) + (double) times.slowPingNanos() / WindowSizer.WORK_NANOS;
     }
 
     /** Since this was last called. */
@@ -256,7 +266,7 @@ public final class ReplicaLink implements AutoCloseable {
         LinkFrames.writeText(out, call.position());
         LinkFrames.end(out.writeBytes(call.body().array()), start);
         callers.put(lastId, caller);
-        queue.sent();
+        queue.sent(nowNanos);
         owesReply = true;
         flushSoon();
         return lastId;
@@ -277,15 +287,15 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     /** Keeps the replica's health known, and gives up a dead connection. Call it every few milliseconds. */
-    public void check(long nowNanos, long unreadyPingNanos) {
-        queue.waiting.expire(nowNanos);
+    public void check(long nowNanos) {
+        queue.expire(nowNanos);
         releaseWaiters(nowNanos);
         if (channel == null) {
             return;
         }
         if (silenceNanos(nowNanos) > REDIAL_SILENCE_NANOS) {
             channel.close();
-        } else if (times.needsPing(nowNanos, isReady() ? PING_NANOS : unreadyPingNanos)) {
+        } else if (times.needsPing(nowNanos)) {
             ping();
         }
         if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {
@@ -302,7 +312,7 @@ public final class ReplicaLink implements AutoCloseable {
         if (!setsWindows) {
             queue.assumeUnsettled(callers.size());
         }
-        for (Waiter next = queue.next(); next != null; next = queue.next()) {
+        for (Waiter next = queue.next(nowNanos); next != null; next = queue.next(nowNanos)) {
             next.leftQueue(this, nowNanos);
         }
         while (queued() > 0 && !isServing(nowNanos)) {
@@ -423,7 +433,7 @@ public final class ReplicaLink implements AutoCloseable {
             switch (type) {
                 case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields), !setsWindows || fields.readBoolean());
-                case LinkFrames.WINDOW -> queue.set(LinkWindow.read(fields), times.roundTripNanos(), times.lagNanos());
+                case LinkFrames.WINDOW -> resize(LinkWindow.read(fields));
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.WAITING -> tell(fields.readInt(), Caller::waitsElsewhere);
                 case LinkFrames.COSTLY -> tell(fields.readInt(), Caller::turnedCostly);
@@ -461,6 +471,13 @@ public final class ReplicaLink implements AutoCloseable {
             times.setGathering(said.ticks() * LinkPacer.TICK_NANOS);
             if (asked) {
                 times.endPing();
+            }
+        }
+
+        private void resize(LinkWindow window) {
+            queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+            if (times.told(window) && channel != null) {
+                Transport.retransmitAfter(channel, window.spacingNanos());
             }
         }
 

@@ -7,10 +7,14 @@ import tipfleet.serving.admission.CallQueue;
 /**
  * A gateway's side of one link's {@link LinkWindow}, with the calls that wait for room in it. Pure.
  *
+ * <p>A client asks again after 250 ms. If admitted calls take longer, each is worked on twice, and half of the capacity is enough to keep
+ * an overload up. So the wait here and the link's lag have one bound together, and the lag is kept short by shrinking the window. With 90
+ * links even one call on each is too many, so a window may be less than one: at a third, the link pauses for two lags after each reply.
+ *
  * @param <T> a waiting call
  */
 final class SendQueue<T extends CallQueue.Entry> {
-    /** Above the queues that a lost zone leaves for a moment, which must be worked off in order. */
+    /** Of the wait here and two lags, since a call for old history passes its replica's packets twice. */
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Up to four times the capacity, no client then holds its connection for a second only to be refused. */
@@ -19,20 +23,87 @@ final class SendQueue<T extends CallQueue.Entry> {
     /** Full windows make a lag of half this. With more, they hold more work than their replica has measured. */
     private static final double USUAL_LAG_NANOS = 2.0 * WindowSizer.WORK_NANOS;
 
+    /** What the window is steered to in an overload. With less, links that pause would leave their replica idle. */
+    private static final double TARGET_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A busy host whose lag stays above this is overloaded, though no call may be waiting at this link. */
+    private static final long LONG_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    /** Twice the target halves the window in this time. A link may have only two replies a second, so quicker steering would swing. */
+    private static final double STEERING_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** The most that a lag shrinks or grows the window by in that time. */
+    private static final double STEEPEST = 4;
+
+    private static final double LEAST_PART = 1 / 64.0;
+
+    /** A link that pauses learns nothing of its lag. */
+    private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     final CallQueue<T> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
 
     private LinkWindow window = LinkWindow.UNSET;
-    private long size = window.size();
+    private long offered = window.size();
+
+    /** The part of that which is used. The replica cannot measure what its packets cost, which may be ten times as much as the rest. */
+    private double part = 1;
+
+    /** The most that have lately been unsettled at once. */
+    private double usedCalls;
+
+    private long steeredNanos;
+    private long size = offered;
+    private long lagNanos;
+
+    /** The least time between two calls. */
+    private long gapNanos;
+
+    private long sentNanos;
     private int sent;
     private int bestCallsPerSecond;
 
-    /** Calls that are on their way make no queue at the replica, so they come on top of its window. A long lag shrinks it. */
+    /** Calls that are on their way make no queue at the replica, so they come on top of its window. */
     void set(LinkWindow given, long roundTripNanos, long lagNanos) {
         window = given;
+        this.lagNanos = lagNanos;
         bestCallsPerSecond = Math.max(bestCallsPerSecond, given.callsPerSecond());
-        long offered = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
+        offered = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
+        resize();
+    }
+
+    /** Call it every few milliseconds. */
+    void expire(long nowNanos) {
+        boolean holdsBack = part < 1 && !waiting.isEmpty();
+        boolean isLong = switch (window.host()) {
+            case EASY -> false;
+            case BUSY -> lagNanos > LONG_LAG_NANOS || holdsBack;
+            case BEHIND -> true;
+        };
+        waiting.expire(nowNanos, 2 * lagNanos, isLong);
+        double steps = Math.clamp((nowNanos - steeredNanos) / STEERING_NANOS, 0, 1);
+        usedCalls = Math.max(unsettled(), usedCalls * (1 - steps));
+        if (part < 1 || waiting.isOverloaded()) {
+            double change = switch (window.host()) {
+                case EASY -> STEEPEST;
+                case BUSY -> Math.clamp(TARGET_LAG_NANOS / lagNanos, 1 / STEEPEST, STEEPEST);
+                // Twice as fast as it can grow, so the replica settles at being late for at most a third of the time.
+                case BEHIND -> 1 / (STEEPEST * STEEPEST);
+            };
+            // Shrinking room that is not in use would change nothing for seconds.
+            double from =
+                    change < 1 && waiting.isOverloaded() ? Math.min(part, Math.max(1, usedCalls) / offered) : part;
+            part = Math.clamp(from * Math.pow(change, steps), LEAST_PART, 1);
+            resize();
+        }
+        steeredNanos = nowNanos;
+    }
+
+    /** A long lag shrinks the window at once, but only steering takes it under one call. */
+    private void resize() {
         double excess = Math.max(1, lagNanos / USUAL_LAG_NANOS);
-        size = Math.max(1, (long) (offered / (excess * excess)));
+        double calls = offered * part;
+        size = Math.max(1, Math.round(Math.min(calls, offered / (excess * excess))));
+        gapNanos = calls < 1 ? Math.min((long) (lagNanos / calls), LONGEST_GAP_NANOS) : 0;
     }
 
     /** For a replica that sets no window. */
@@ -47,26 +118,40 @@ final class SendQueue<T extends CallQueue.Entry> {
         bestCallsPerSecond = 0;
     }
 
-    void sent() {
+    void sent(long nowNanos) {
+        sentNanos = nowNanos;
         sent++;
+        usedCalls = Math.max(usedCalls, unsettled());
     }
 
-    boolean hasRoom() {
-        return waiting.isEmpty() && unsettled() < size;
+    boolean hasRoom(long nowNanos) {
+        return waiting.isEmpty() && maySend(nowNanos);
     }
 
     /** Null if no waiting call may be sent now. */
     @Nullable
-    T next() {
-        return waiting.isEmpty() || unsettled() >= size ? null : waiting.next();
+    T next(long nowNanos) {
+        return waiting.isEmpty() || !maySend(nowNanos) ? null : waiting.next();
     }
 
-    double load() {
-        return (double) (unsettled() + waiting.size()) / size;
+    double load(long nowNanos) {
+        return (double) (Math.max(unsettled(), isPausing(nowNanos) ? 1 : 0) + waiting.size()) / size;
+    }
+
+    long leastHedgeDelayNanos() {
+        return window.host() == HostLoad.EASY ? 0 : window.spacingNanos();
     }
 
     int bestCallsPerSecond() {
         return bestCallsPerSecond;
+    }
+
+    private boolean maySend(long nowNanos) {
+        return unsettled() < size && !isPausing(nowNanos);
+    }
+
+    private boolean isPausing(long nowNanos) {
+        return gapNanos > 0 && nowNanos - sentNanos < gapNanos;
     }
 
     private int unsettled() {

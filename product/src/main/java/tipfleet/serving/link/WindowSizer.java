@@ -87,14 +87,19 @@ final class WindowSizer {
         }
 
         /** A link gets room by how much it has used, but never under an equal part, so that a quiet one can grow. */
-        LinkWindow window() {
+        LinkWindow window(HostLoad host) {
             if (unsettled > 0) {
                 countBusyTime();
             }
             double part = Math.max(ownCalls / calls, 1.0 / accounts.size());
             double perNano = calls / busyNanos;
             int burst = Math.clamp((long) (part * perNano * BURSTS_NANOS), 1, BURST);
-            return new LinkWindow(settled, Math.max(burst, (int) (part * perNano * WORK_NANOS)), (int) (perNano * 1e9));
+            return new LinkWindow(
+                    settled,
+                    Math.max(burst, (int) (part * perNano * WORK_NANOS)),
+                    (int) (perNano * 1e9),
+                    host,
+                    accounts.size());
         }
 
         /** All its calls must have been settled. */

@@ -228,6 +228,9 @@ final class Replica implements AutoCloseable {
         if (session.gate().ready()) {
             relay.yieldToQueries();
         }
+        if (progress.holdings() != null) {
+            source.importsFirst.setHeld(progress.holdings().newest());
+        }
         source.importsFirst.setLacking(Lack.TIP, progress.lacksTip());
         source.importsFirst.setLacking(Lack.BRANCH, progress.lacksBranch(store::has));
         source.importsFirst.setLacking(Lack.HEAD, progress.lacksHead());

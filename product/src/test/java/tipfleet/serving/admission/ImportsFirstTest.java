@@ -18,7 +18,10 @@ import tipfleet.serving.admission.ImportsFirst.Lack;
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
     private final EventLoop loop = loops.next();
-    private final ImportsFirst importsFirst = new ImportsFirst(1, List.of(loop));
+    private volatile double cores = 1;
+    private volatile long skippedNanos;
+    private final ImportsFirst importsFirst =
+            new ImportsFirst(() -> cores, List.of(loop), () -> System.nanoTime() + skippedNanos);
 
     @AfterEach
     void stop() {
@@ -68,6 +71,32 @@ class ImportsFirstTest {
         importsFirst.setLacking(Lack.HEAD, true);
 
         assertThat(shareOf(thread)).isLessThan(Lack.HEAD.share + 0.2);
+    }
+
+    @Test
+    void shareIsOfTheQuotaAndEndsWhileNoBlockCanBeHad() throws Exception {
+        cores = 0.25;
+        Thread thread = loop.submit(Thread::currentThread).get();
+        loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
+
+        importsFirst.setLacking(Lack.HEAD, true);
+        await().until(() -> sleeps(thread));
+        assertThat(shareOf(thread)).isLessThan(cores * Lack.HEAD.share + 0.1);
+        assertThat(importsFirst.isFarBehind()).isTrue();
+
+        skippedNanos = TimeUnit.SECONDS.toNanos(30);
+        await().until(() -> !sleeps(thread));
+        assertThat(importsFirst.isFarBehind()).isFalse();
+
+        importsFirst.setHeld(1);
+        importsFirst.setLacking(Lack.HEAD, true);
+        await().until(() -> sleeps(thread));
+    }
+
+    private static boolean sleeps(Thread thread) throws InterruptedException {
+        long before = sleepsOf(thread);
+        shareOf(thread);
+        return sleepsOf(thread) > before;
     }
 
     private static long sleepsOf(Thread thread) {

@@ -8,15 +8,18 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.Answer;
+import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.store.DamagedDataException;
 
@@ -44,12 +47,30 @@ class SnapshotBackendTest {
         }
     }
 
+    @Test
+    void aCallThatHasWaitedAlreadyIsRefusedAtItsDeadlineThoughTheGateHasNotDecided() {
+        EventLoopGroup loops = Transport.eventLoops("undecided", 1);
+        var metrics = new QueryMetrics(new PrometheusRegistry());
+        SnapshotBackend backend = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1)
+                .backendOf(loops.next());
+        var deadline = CallDeadline.since(System.nanoTime() - CallDeadline.CHEAP_NANOS);
+        Call call = Call.hasPassed(new BlockName(1, new Hash(1, 1, 1, 1)), InetAddress.getLoopbackAddress(), deadline);
+        var client = new Client();
+        try {
+            loops.execute(() -> backend.answer(call, client));
+
+            assertThat(client.refusal).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(Refusals.TOO_SLOW);
+        } finally {
+            Transport.stop(loops);
+        }
+    }
+
     private static boolean sleepsInOneRound(SnapshotBackend backend) {
         long sleeps = sleeps();
         long startNanos = System.nanoTime();
         while (sleeps() == sleeps && System.nanoTime() - startNanos < LONGEST_ROUND_NANOS) {
             backend.answerAt(
-                    1, new Hash(1, 1, 1, 1), Call.rpc(new byte[0], InetAddress.getLoopbackAddress()), new Ignoring());
+                    1, new Hash(1, 1, 1, 1), Call.rpc(new byte[0], InetAddress.getLoopbackAddress()), new Client());
         }
         return sleeps() > sleeps;
     }
@@ -75,7 +96,9 @@ class SnapshotBackendTest {
         public void damaged(DamagedDataException cause) {}
     }
 
-    private static final class Ignoring implements Recipient {
+    private static final class Client implements Recipient {
+        final CompletableFuture<Refused> refusal = new CompletableFuture<>();
+
         @Override
         public boolean isWaiting() {
             return true;
@@ -85,6 +108,8 @@ class SnapshotBackendTest {
         public void answered(@Nullable TipName tip, Answer answer) {}
 
         @Override
-        public void refused(Refused refused) {}
+        public void refused(Refused refused) {
+            refusal.complete(refused);
+        }
     }
 }

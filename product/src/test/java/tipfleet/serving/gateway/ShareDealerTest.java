@@ -112,15 +112,14 @@ class ShareDealerTest {
                 .doesNotContainAnyElementsOf(before.linked());
     }
 
-    @ParameterizedTest
-    @CsvSource({"SATURATED, 3", "DEAD, 8"})
-    void shareInTroubleWidensAtOnceAndNarrowsAfterwards(Health trouble, int widest) {
-        assertThat(cellsOf(deal(ids(400), trouble, 0))).isEqualTo(3);
+    @Test
+    void deadShareWidensAtOnceAndNarrowsAfterwards() {
+        assertThat(cellsOf(deal(ids(400), Health.DEAD, 0))).isEqualTo(3);
         for (int second = 1; second < 10; second++) {
-            deal(ids(400), trouble, second * SECOND);
+            deal(ids(400), Health.DEAD, second * SECOND);
         }
 
-        assertThat(cellsOf(deal(ids(400), Health.WELL, 10 * SECOND))).isEqualTo(widest);
+        assertThat(cellsOf(deal(ids(400), Health.WELL, 10 * SECOND))).isEqualTo(8);
         assertThat(cellsOf(deal(ids(400), Health.WELL, 30 * SECOND))).isEqualTo(2);
     }
 

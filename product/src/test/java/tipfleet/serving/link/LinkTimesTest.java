@@ -23,7 +23,7 @@ class LinkTimesTest {
         var times = new LinkTimes();
         int pings = 0;
         for (long now = 0; now < 10 * SECOND; now += 10 * MILLISECOND) {
-            if (times.needsPing(now, SECOND)) {
+            if (times.needsPing(now)) {
                 now = ping(times, now, 30 * MILLISECOND);
                 pings++;
             }
@@ -38,10 +38,8 @@ class LinkTimesTest {
         ping(times, 0, 30 * MILLISECOND);
         ping(times, SECOND, 30 * MILLISECOND);
 
-        assertThat(times.needsPing(ping(times, 2 * SECOND, MILLISECOND), SECOND))
-                .isFalse();
-        assertThat(times.needsPing(ping(times, 3 * SECOND, 30 * MILLISECOND), SECOND))
-                .isTrue();
+        assertThat(times.needsPing(ping(times, 2 * SECOND, MILLISECOND))).isFalse();
+        assertThat(times.needsPing(ping(times, 3 * SECOND, 30 * MILLISECOND))).isTrue();
     }
 
     @Test
@@ -51,9 +49,9 @@ class LinkTimesTest {
         times.sentCalls(1, 0);
         times.awaitReply(0);
 
-        assertThat(times.needsPing(18 * MILLISECOND, SECOND)).isFalse();
+        assertThat(times.needsPing(18 * MILLISECOND)).isFalse();
         assertThat(times.isQuiet(18 * MILLISECOND, false)).isFalse();
-        assertThat(times.needsPing(21 * MILLISECOND, SECOND)).isTrue();
+        assertThat(times.needsPing(21 * MILLISECOND)).isTrue();
         assertThat(times.isQuiet(21 * MILLISECOND, false)).isTrue();
     }
 
@@ -73,6 +71,38 @@ class LinkTimesTest {
 
         ping(times, 4 * SECOND, MILLISECOND);
         assertThat(times.lagNanos()).isZero();
+    }
+
+    @Test
+    void oneOfNinetyLinksSendsNoPingInAShortStallNorAfterIt() {
+        var times = new LinkTimes();
+        ping(times, 0, MILLISECOND);
+        times.told(new LinkWindow(0, 1, 0, HostLoad.EASY, 90));
+        times.sentCalls(0, 100 * MILLISECOND);
+        times.awaitReply(100 * MILLISECOND);
+
+        assertThat(times.needsPing(150 * MILLISECOND)).isFalse();
+        assertThat(times.needsPing(200 * MILLISECOND)).isTrue();
+        assertThat(times.needsPing(ping(times, 200 * MILLISECOND, 30 * MILLISECOND)))
+                .isFalse();
+    }
+
+    @Test
+    void slowRepliesOnANewLinkAreLagUnlessTheyAllTakeTheSameTime() {
+        var full = new LinkTimes();
+        var far = new LinkTimes();
+        var busy = new LinkWindow(0, 1, 0, HostLoad.BUSY, 1);
+        full.told(busy);
+        far.told(busy);
+        for (int i = 0; i < 5; i++) {
+            ping(full, i * SECOND, (400 + i * 37 % 100) * MILLISECOND);
+            ping(far, i * SECOND, (80 + i % 2) * MILLISECOND);
+        }
+
+        assertThat(full.roundTripNanos()).isLessThanOrEqualTo(10 * MILLISECOND);
+        assertThat(full.lagNanos()).isEqualTo(300 * MILLISECOND);
+        assertThat(far.roundTripNanos()).isEqualTo(80 * MILLISECOND);
+        assertThat(far.lagNanos()).isZero();
     }
 
     /** Returns when the reply came. */

@@ -67,7 +67,7 @@ final class SimulatedOverload {
                 arrive();
             }
             if (nowMillis % 10 == 0) {
-                gateways.forEach(links -> links.forEach(link -> link.queue.waiting.expire(nowNanos())));
+                gateways.forEach(links -> links.forEach(Link::sweep));
             }
             replicas.forEach(Replica::work);
         }
@@ -77,12 +77,12 @@ final class SimulatedOverload {
     private void arrive() {
         List<Link> links = gateways.get((int) (gateways.size() * Math.pow(random.nextDouble(), 3)));
         Link drawn = links.get(random.nextInt(links.size()));
-        Link link = drawn.queue.load() < 0.5
+        Link link = drawn.queue.load(nowNanos()) < 0.5
                 ? drawn
-                : Collections.min(links, Comparator.comparingDouble(each -> each.queue.load()));
+                : Collections.min(links, Comparator.comparingDouble(each -> each.queue.load(nowNanos())));
         var request = new Request(random.nextInt(5) == 0 ? CostClass.PAGE : CostClass.POINT);
         requests.add(request);
-        if (link.queue.hasRoom()) {
+        if (link.queue.hasRoom(nowNanos())) {
             link.send(request);
         } else {
             link.queue.waiting.add(request, nowNanos());
@@ -104,8 +104,14 @@ final class SimulatedOverload {
         private final Queue<Request> socket = new ArrayDeque<>();
         private final Queue<Request> read = new ArrayDeque<>();
         private double allowance;
+        private int worked;
+        private HostLoad load = HostLoad.EASY;
 
         private void work() {
+            if (nowMillis % 2000 == 0) {
+                load = worked > 0.8 * 2000 * speed ? HostLoad.BUSY : HostLoad.EASY;
+                worked = 0;
+            }
             if ((nowMillis + phase) % 100 >= runsMillis) {
                 return;
             }
@@ -113,6 +119,7 @@ final class SimulatedOverload {
             while (!read.isEmpty() && allowance >= read.element().work()) {
                 Request done = read.remove();
                 allowance -= done.work();
+                worked += done.work();
                 done.link.answer(done);
             }
             allowance = read.isEmpty() ? 0 : allowance;
@@ -137,11 +144,11 @@ final class SimulatedOverload {
             times.beginPing(0, -2L * oneWayMillis * MILLISECOND);
             times.heard(0);
             times.endPing();
-            told(account.window());
+            told(account.window(replica.load));
         }
 
         void send(Request request) {
-            queue.sent();
+            queue.sent(nowNanos());
             request.link = this;
             request.id = ++lastId;
             times.sentCalls(lastId, nowNanos());
@@ -150,7 +157,7 @@ final class SimulatedOverload {
 
         void answer(Request request) {
             account.settle();
-            LinkWindow window = account.window();
+            LinkWindow window = account.window(replica.load);
             carry(() -> {
                 request.waitMillis = nowMillis - request.arrivedMillis;
                 request.answered = true;
@@ -161,8 +168,18 @@ final class SimulatedOverload {
         }
 
         private void told(LinkWindow window) {
-            queue.set(window, times.roundTripNanos(), times.lagNanos());
-            for (Request next = queue.next(); next != null; next = queue.next()) {
+            times.told(window);
+            queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+            release();
+        }
+
+        void sweep() {
+            queue.expire(nowNanos());
+            release();
+        }
+
+        private void release() {
+            for (Request next = queue.next(nowNanos()); next != null; next = queue.next(nowNanos())) {
                 send(next);
             }
         }

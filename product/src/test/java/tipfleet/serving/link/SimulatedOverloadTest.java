@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tipfleet.serving.link.SimulatedOverload.Replica;
 import tipfleet.serving.link.SimulatedOverload.Request;
-import tipfleet.testing.KnownIssue;
 
 class SimulatedOverloadTest {
     static LongStream seeds() {
@@ -70,41 +69,42 @@ class SimulatedOverloadTest {
         assertNormal(later);
     }
 
+    /** The loads are up to two thirds of what the core could carry. From 90 links on, one call on each is over 150 ms of work. */
     @ParameterizedTest
-    @CsvSource({"12,0,330", "90,0,260", "90,0.33,135", "200,0,185"})
+    @CsvSource({"12,0,330", "90,0,260", "90,0,310", "90,0.33,135", "90,0.33,190", "200,0,185", "200,0,230", "200,0,280"
+    })
     void aSmallHostLeavesItsOverloadThoughClientsAskAgain(int links, double importShare, int usual) {
         for (long seed = 0; seed < 3; seed++) {
-            assertThat(medianWaitAfterASurge(new SimulatedSmallHost(seed, links, importShare), usual))
-                    .isLessThan(100);
+            var host = new SimulatedSmallHost(seed, links, importShare);
+            host.run(1, 0);
+            assertCalm(host, usual, "at first");
+
+            host.run(10, 3 * usual);
+            host.answeredAfterMillis.clear();
+            host.run(5, 3 * usual);
+            assertThat(host.answeredAfterMillis.stream()
+                            .filter(millis -> millis < 250)
+                            .count())
+                    .as("answers in a surge that came before their clients asked again")
+                    .isGreaterThan(host.answeredAfterMillis.size() / 2);
+            host.run(30, usual);
+            assertCalm(host, usual, "30 s after a surge");
+
+            host.stall(4);
+            host.run(4 + 30, usual);
+            assertCalm(host, usual, "30 s after a stall");
         }
     }
 
-    /** One call on each link is already more than 250 ms of work. */
-    @ParameterizedTest
-    @CsvSource({"90,310", "200,230"})
-    void aBusierOneLeavesItToo(int links, int usual) {
-        long waitMillis = medianWaitAfterASurge(new SimulatedSmallHost(0, links, 0), usual);
-
-        KnownIssue.shows(() -> assertThat(waitMillis).isLessThan(100));
-    }
-
-    /** From 30 s after it, at a load that was carried calmly before. */
-    private static long medianWaitAfterASurge(SimulatedSmallHost host, int usual) {
-        host.run(1, 0);
-        var calm = host.run(10, usual);
-        host.run(5, 3 * usual);
-        host.run(30, usual);
-        var later = host.run(10, usual);
-        host.run(5, 0);
-        assertThat(medianWait(calm)).as("before the surge").isLessThan(150);
-        return medianWait(later);
-    }
-
-    private static long medianWait(List<SimulatedSmallHost.Request> requests) {
-        return requests.stream()
+    private static void assertCalm(SimulatedSmallHost host, int usual, String when) {
+        var requests = host.run(10, usual);
+        host.run(5, usual);
+        long[] waits = requests.stream()
                 .mapToLong(request -> request.waitMillis)
                 .sorted()
-                .toArray()[requests.size() / 2];
+                .toArray();
+        assertThat(waits[waits.length / 2]).as("the median wait " + when).isLessThan(100);
+        assertThat(waits[waits.length * 99 / 100]).as("the p99 " + when).isLessThan(250);
     }
 
     private static void assertCopes(List<Request> requests, double capacitySeconds) {

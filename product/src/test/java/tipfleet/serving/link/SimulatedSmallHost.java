@@ -28,6 +28,9 @@ final class SimulatedSmallHost {
     private static final long QUERY_NANOS = 300_000;
     private static final long ARCHIVE_NANOS = 25 * MILLISECOND;
 
+    /** Of the attempts that were answered, whether or not their clients still needed that. */
+    final List<Long> answeredAfterMillis = new ArrayList<>();
+
     private record Event(long dueNanos, long order, Runnable action) {}
 
     private final Queue<Event> events =
@@ -39,6 +42,8 @@ final class SimulatedSmallHost {
     private long scheduled;
     private long nowNanos;
     private long busyUntilNanos;
+    private long idleNanos;
+    private boolean busy;
 
     /** An import takes half of the core while it runs, and comes every 2 s. */
     SimulatedSmallHost(long seed, int linkCount, double importShare) {
@@ -46,6 +51,7 @@ final class SimulatedSmallHost {
         importNanos = (long) (4 * SECOND * importShare);
         links = Stream.generate(Link::new).limit(linkCount).toList();
         links.forEach(link -> after(random.nextLong(SECOND), link::sweep));
+        measureIdleTime();
     }
 
     /** Offers so many requests a second, and returns them. Some end only in the next run. */
@@ -63,12 +69,23 @@ final class SimulatedSmallHost {
         return requests;
     }
 
+    void stall(int seconds) {
+        busyUntilNanos = Math.max(nowNanos, busyUntilNanos) + seconds * SECOND;
+    }
+
+    private void measureIdleTime() {
+        busy = nowNanos > 0 && idleNanos < 0.2 * 2 * SECOND;
+        idleNanos = 0;
+        after(2 * SECOND, this::measureIdleTime);
+    }
+
     private void after(long nanos, Runnable action) {
         events.add(new Event(nowNanos + nanos, scheduled++, action));
     }
 
     private void work(long nanos, Runnable then) {
         long beginNanos = Math.max(nowNanos, busyUntilNanos);
+        idleNanos += beginNanos - busyUntilNanos;
         busyUntilNanos = beginNanos + (beginNanos % (2 * SECOND) < importNanos ? 2 * nanos : nanos);
         after(busyUntilNanos - nowNanos, then);
     }
@@ -130,7 +147,7 @@ final class SimulatedSmallHost {
         private int lastId;
 
         void take(Attempt attempt) {
-            if (queue.hasRoom()) {
+            if (queue.hasRoom(nowNanos)) {
                 send(attempt);
             } else {
                 queue.waiting.add(attempt, nowNanos);
@@ -139,8 +156,9 @@ final class SimulatedSmallHost {
 
         void sweep() {
             after(10 * MILLISECOND, this::sweep);
-            queue.waiting.expire(nowNanos);
-            boolean due = times.needsPing(nowNanos, SECOND)
+            queue.expire(nowNanos);
+            release();
+            boolean due = times.needsPing(nowNanos)
                     || out.stream().anyMatch(attempt -> times.isQuiet(nowNanos, attempt.waitsElsewhere));
             if ((due || times.roundTripNanos() == 0) && times.beginPing(lastId, nowNanos)) {
                 times.awaitReply(nowNanos);
@@ -148,10 +166,16 @@ final class SimulatedSmallHost {
             }
         }
 
+        private void release() {
+            for (Attempt next = queue.next(nowNanos); next != null; next = queue.next(nowNanos)) {
+                send(next);
+            }
+        }
+
         private void send(Attempt attempt) {
             int id = ++lastId;
             out.add(attempt);
-            queue.sent();
+            queue.sent(nowNanos);
             times.sentCalls(id, nowNanos);
             times.awaitReply(nowNanos);
             work(PACKET_NANOS, account::received);
@@ -163,6 +187,7 @@ final class SimulatedSmallHost {
             Runnable answer = () -> reply(() -> {
                 times.reached(id);
                 out.remove(attempt);
+                answeredAfterMillis.add((nowNanos - attempt.arrivedNanos) / MILLISECOND);
                 Request request = attempt.request;
                 request.waitMillis = Math.min(request.waitMillis, (nowNanos - request.beganNanos) / MILLISECOND);
             });
@@ -178,14 +203,13 @@ final class SimulatedSmallHost {
         }
 
         private void reply(Runnable read) {
-            LinkWindow window = account.window();
+            LinkWindow window = account.window(busy ? HostLoad.BUSY : HostLoad.EASY);
             work(PACKET_NANOS, () -> {
                 times.heard(nowNanos);
                 read.run();
-                queue.set(window, times.roundTripNanos(), times.lagNanos());
-                for (Attempt next = queue.next(); next != null; next = queue.next()) {
-                    send(next);
-                }
+                times.told(window);
+                queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+                release();
             });
         }
     }
