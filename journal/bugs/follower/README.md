@@ -49,3 +49,4 @@
 - [The follower needed a serving replica to end a lost ledger](follower-needs-replicas.md)
 - [A return to a long abandoned branch was never followed](return-to-long-branch.md)
 - [The follower lost the ledger by rewinding to the fleet's own block](rewind-to-own-block.md)
+- [`follow` raised `Ledger-Lost` for a return that it then followed](return-warns-falsely.md)

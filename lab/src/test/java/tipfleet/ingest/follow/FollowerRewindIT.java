@@ -154,6 +154,24 @@ class FollowerRewindIT extends FollowerFixture {
         answers().assertCatchesUp();
     }
 
+    @Test
+    void aReturnThatForksAtTheFinalHeightIsFollowedWithNoWarning() throws Exception {
+        Anvil twin = startWithShortRival(20);
+        follow();
+        answers().awaitTip();
+        proxy.script = twin::answer;
+        new FleetAnswers(answers().url(), twin, random).awaitTip();
+
+        anvil.mine(1, random);
+        proxy.script = anvil::answer;
+
+        await().atMost(Child.PATIENCE)
+                .pollInterval(Duration.ofMillis(5))
+                .failFast("the fleet warned that it had lost the ledger", () -> answers().ledgerLost())
+                .until(() -> feed.ledger().rewinding());
+        answers().assertCatchesUp();
+    }
+
     /** Returns a node with two blocks in place of that many. */
     private Anvil startWithShortRival(int depth) throws Exception {
         String[] options = {FIXED_GENESIS[0], FIXED_GENESIS[1], "--slots-in-an-epoch", "10000"};

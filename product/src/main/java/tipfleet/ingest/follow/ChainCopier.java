@@ -297,8 +297,13 @@ final class ChainCopier {
         }
         // Before the post, which may work though it seems to fail.
         blocks.forEach(block -> sightings.has(block.hash()));
-        requireTaken(
-                feed.publishBranch(blocks, PostTerms.HEAD.onlyAfter(head.hash()).with(marks)), blocks.getLast());
+        PostTerms terms = PostTerms.HEAD.onlyAfter(head.hash()).with(marks);
+        Block first = blocks.getFirst();
+        if (blocks.size() > 1 && first.height() == ledger.finalHeight() + 1 && !first.parent().equals(head.hash())) {
+            // A rewind may have given this block up. Its branch, posted as the head, would then warn every client.
+            requireTaken(feed.publish(first, terms.forAncestors()), first);
+        }
+        requireTaken(feed.publishBranch(blocks, terms), blocks.getLast());
         blocks.forEach(this::posted);
         published(blocks.stream().map(Block::header).toList(), head, ledger);
         return marks;
