@@ -57,3 +57,4 @@
 - [A peer that had not heard of a rewind could give the dead branch's entries](peer-gives-dead-branchs-log.md)
 - [Replicas kept reading a history host's damaged block, and the host was never told](damaged-host-is-asked-again.md)
 - [A page of history stayed refused after its block had been repaired](repaired-block-stays-refused.md)
+- [An old folder kept an import that a restore had undone](old-folder-keeps-undone-import.md)

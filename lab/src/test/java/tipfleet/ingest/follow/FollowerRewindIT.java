@@ -167,7 +167,9 @@ class FollowerRewindIT extends FollowerFixture {
 
         await().atMost(Child.PATIENCE)
                 .pollInterval(Duration.ofMillis(5))
-                .failFast("the fleet warned that it had lost the ledger", () -> answers().ledgerLost())
+                .failFast(
+                        "the fleet warned that it had lost the ledger",
+                        () -> answers().ledgerLost())
                 .until(() -> feed.ledger().rewinding());
         answers().assertCatchesUp();
     }

@@ -299,7 +299,9 @@ final class ChainCopier {
         blocks.forEach(block -> sightings.has(block.hash()));
         PostTerms terms = PostTerms.HEAD.onlyAfter(head.hash()).with(marks);
         Block first = blocks.getFirst();
-        if (blocks.size() > 1 && first.height() == ledger.finalHeight() + 1 && !first.parent().equals(head.hash())) {
+        if (blocks.size() > 1
+                && first.height() == ledger.finalHeight() + 1
+                && !first.parent().equals(head.hash())) {
             // A rewind may have given this block up. Its branch, posted as the head, would then warn every client.
             requireTaken(feed.publish(first, terms.forAncestors()), first);
         }

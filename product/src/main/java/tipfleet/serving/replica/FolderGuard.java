@@ -21,7 +21,7 @@ import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreRewind;
 
 /**
- * Keeps a store out of use until a {@link FolderProof} holds. A replica whose folder is not the fleet's starts again on what is
+ * Keeps a store out of use until a {@link FolderProof} and a {@link PastProof} hold. A replica whose folder is not the fleet's starts again on what is
  * sound of it, and so does one whose coordinator loses entries while it runs: only a new start clears all that it has read. The
  * importer's thread owns it.
  */
@@ -33,13 +33,21 @@ final class FolderGuard {
     private final LogReader log;
     private final Restart restart;
     private final BackgroundRead<Catalog> rebuildable;
+    private final BackgroundRead<Archived> archivedPast;
     private final boolean hasSealed;
     private final BlockStore store;
     private boolean isHashConfirmed;
     private @Nullable FolderProof proof;
     private Chain last = Chain.EMPTY;
+
+    /** The newest chain for which the folder's imported blocks are known to be sound. */
+    private Chain pastProved;
+
+    private boolean isPastUndone;
     private boolean restarting;
     private @Nullable String trouble;
+
+    private record Archived(Catalog catalog, Chain chain) {}
 
     /** Starts the replica again, on what that leaves of its folder. It must not block. */
     @FunctionalInterface
@@ -53,9 +61,14 @@ final class FolderGuard {
         this.store = store;
         this.restart = restart;
         long sealed = store.inventory().sealedCount();
-        hasSealed = sealed > 0;
+        hasSealed = store.sealedCatalog().top() != null;
+        pastProved = own;
         proof = new FolderProof(own, sealed, store.comparableEntries());
         rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(StoreRewind.keeping(0), LOST));
+        archivedPast = new BackgroundRead<>(importer, Duration.ofSeconds(1), found -> {
+            isPastUndone = !PastProof.holds(store.sealedCatalog(), found.catalog(), found.chain());
+            pastProved = isPastUndone ? pastProved : found.chain();
+        });
     }
 
     boolean isProved() {
@@ -87,19 +100,25 @@ final class FolderGuard {
             // Its own log is short enough, but it may have read catalogs of the old branch.
             restart(StoreRewind.NONE, "the fleet has rewound");
             return false;
-        } else if (!FolderProof.continues(granted, last)) {
+        } else if (!FolderProof.continues(granted, last) || (isProved() && isPastInDoubt(granted))) {
             restart(StoreRewind.NONE, "the coordinator may have lost blocks that it had settled");
             return false;
         }
         last = granted;
-        boolean refuted = isHashRefuted(granted);
+        boolean refuted = isHashRefuted(granted) || isPastUndone;
         if (proof != null) {
             FolderProof.Finding finding = proof.judge(granted);
             judge(refuted && !(finding instanceof FolderProof.Cut) ? new FolderProof.Differs(0) : finding, granted);
         } else if (refuted) {
             restart(StoreRewind.NONE, LOST);
         }
-        return proof == null && !refuted;
+        boolean admitted = proof == null && !refuted;
+        pastProved = admitted ? granted : pastProved;
+        return admitted;
+    }
+
+    private boolean isPastInDoubt(Chain granted) {
+        return PastProof.isNeeded(store.sealedCatalog(), pastProved, granted);
     }
 
     /** The hash of the sealed entries shows what no lineage does. It can be compared once the chain remembers all later entries. */
@@ -112,6 +131,13 @@ final class FolderGuard {
 
     private void judge(FolderProof.Finding finding, Chain granted) {
         switch (finding) {
+            case FolderProof.Proved _
+            when isPastInDoubt(granted) -> {
+                archivedPast.start(() -> new Archived(new ArchivedCatalogs(archive, granted).read(), granted));
+                trouble = archivedPast.trouble() == null
+                        ? null
+                        : "cannot tell whether its imported blocks are of this history: " + archivedPast.trouble();
+            }
             case FolderProof.Proved _ -> proof = null;
             case FolderProof.Cut(RewindPoint rewind) -> follow(rewind);
             case FolderProof.Needs(long sequence) -> {
@@ -139,6 +165,10 @@ final class FolderGuard {
         if (top != null && top.sequence() >= 0 && !entries.from(top.sequence()).contains(top)) {
             throw new IOException(
                     "the archive has sealed block " + top.block() + ", which the coordinator has not settled");
+        }
+        if (chain.past() != null && chain.past().firstHeight() < catalog.lowestHeight()) {
+            throw new IOException("the archive lacks the blocks that were imported from height "
+                    + chain.past().firstHeight());
         }
         entries.forEach(catalog.settledCount(), chain.settledCount(), _ -> {});
         return catalog;

@@ -42,6 +42,7 @@ import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.relay.RelayStorage;
+import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.NotCoveredException;
@@ -411,6 +412,11 @@ public final class BlockStore implements AutoCloseable {
 
     public @Nullable LogHash sealedLogHash() {
         return keeper.window().catalog().logHash();
+    }
+
+    /** What it has adopted as sealed. */
+    public Catalog sealedCatalog() {
+        return keeper.window().catalog();
     }
 
     /** The entries that can be compared with another log: the last sealed one, if any, and all that follow. */

@@ -44,7 +44,9 @@ public record StoreRewind(long count, @Nullable RewindPoint cut) {
         StoreFolder folder = StoreFolder.in(dataFolder);
         folder.prepare();
         SealedFile sealed = new SealedFile(folder.sealed(), Indexes.STANDARD);
-        boolean belowSealed = count < sealed.get().catalog().settledCount();
+        Settled top = sealed.get().catalog().top();
+        // An imported past has negative numbers, and goes when no entry stays.
+        boolean belowSealed = top != null && count <= Math.max(0, top.sequence());
         RetiredBlocks retired = new RetiredBlocks(folder, archive);
         List<Settled> sound = new ArrayList<>();
         for (Settled entry : SettledLog.read(folder.log())) {
