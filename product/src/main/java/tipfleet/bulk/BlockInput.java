@@ -1,5 +1,6 @@
 package tipfleet.bulk;
 
+import tipfleet.storage.blockjson.StateMarks;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,13 @@ public interface BlockInput extends AutoCloseable {
      * One block, not yet checked.
      *
      * @param number its line, or its place among binary blocks, from 1
-     * @param stateFrom that mark for a binary block, which cannot carry it; likewise {@code stateBegins}
+     * @param marks those of a binary block, which cannot carry them
      */
-    record Raw(long number, Bytes bytes, boolean binary, long stateFrom, boolean stateBegins) {
+    record Raw(long number, Bytes bytes, boolean binary, StateMarks marks) {
         BlockJson.Exported parse() throws IOException {
             return binary
                     ? new BlockJson.Exported(
-                            CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), stateFrom, null, stateBegins)
+                            CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), marks, null)
                     : BlockJson.readExported(new ByteArrayInputStream(bytes.array()));
         }
     }

@@ -1,5 +1,6 @@
 package tipfleet.bulk;
 
+import tipfleet.storage.blockjson.StateMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -42,7 +43,7 @@ final class BlockLoader {
 
     private static final int MOST_STARTED = 1_024;
 
-    private record Encoded(EncodedBlock block, long stateFrom, boolean stateBegins) {}
+    private record Encoded(EncodedBlock block, StateMarks marks) {}
 
     private final ObjectStore archive;
     private final ImportNotes<Note> notes;
@@ -141,13 +142,13 @@ final class BlockLoader {
         private Entry upload(Raw raw, @Nullable Entry noted) throws IOException {
             Hash rawDigest = Hash.sha256(List.of(raw.bytes().array()));
             if (noted != null && noted.raw().equals(rawDigest)) {
-                return new Entry(noted.block(), raw.number(), rawDigest, noted.stateFrom(), noted.stateBegins());
+                return new Entry(noted.block(), raw.number(), rawDigest, raw.binary() ? raw.marks() : noted.marks());
             }
             Encoded encoded = jobs.compute(() -> encode(raw));
             ImportJobs.retrying(
                     () -> new ArchivedBlocks(archive).stage(encoded.block(), StagedMark.PLAIN, ImportNotes.TIMEOUT));
             return new Entry(
-                    encoded.block().info(), raw.number(), rawDigest, encoded.stateFrom(), encoded.stateBegins());
+                    encoded.block().info(), raw.number(), rawDigest, encoded.marks());
         }
 
         private Encoded encode(Raw raw) throws IOException {
@@ -157,8 +158,7 @@ final class BlockLoader {
                 long binaryBytes = raw.binary() ? raw.bytes().length() : BinaryBlock.size(block);
                 return new Encoded(
                         new BlockEncoder(block.header(), binaryBytes, BlockEncoder.Listener.NONE).finish(block),
-                        parsed.stateFrom(),
-                        parsed.stateBegins());
+                        parsed.marks());
             } catch (MalformedBlockException | InvalidBlockException e) {
                 throw new SetupException(label + " " + raw.number() + ": " + e.getMessage(), e);
             }

@@ -39,7 +39,7 @@ public final class BulkImport implements AutoCloseable {
     final ImportProgress progress = new ImportProgress();
     private final ImportNotes<LoadedInput.Note> blockNotes;
     private final ImportNotes<Loaded> inputNotes;
-    private final ImportJobs jobs;
+    final ImportJobs jobs;
     private final Path scratch;
     private final Duration silence;
     private @Nullable ImportClaim claim;

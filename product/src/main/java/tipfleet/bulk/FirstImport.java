@@ -91,14 +91,14 @@ public final class FirstImport {
         long first = all.height();
         Hash digest = all.digestBelow(Long.MAX_VALUE);
         List<StartingState> states = all.states();
-        StartingState own = states.isEmpty() ? new StartingState(first, 0) : states.getLast();
+        StartingState own = states.getLast();
         LogHash ownHash = LogHash.EMPTY;
         for (JoinedInputs blocks = blocksFrom(own); blocks.remaining() > 0; ) {
             ownHash = plus(ownHash, blocks.next());
         }
         ImportedPast past = own.height() == first
                 ? null
-                : ImportedPast.of(first, own.height(), states.subList(0, states.size() - 1));
+                : ImportedPast.of(states.subList(0, states.size() - 1), own.height());
         return new Contents(digest, past, own, ownHash);
     }
 
@@ -173,7 +173,7 @@ public final class FirstImport {
             JoinedInputs blocks = bulk.blocks();
             new ArchivedLog(archive, finished)
                     .forEach(
-                            whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block(), _ -> false));
+                            whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block()));
         }
         return whole.ownHash().equals(hashWithWindow(finished))
                 && Objects.equals(whole.past(), finished.past())

@@ -1,5 +1,7 @@
 package tipfleet.bulk;
 
+import tipfleet.storage.blockjson.StateMarks;
+import java.util.Optional;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -72,7 +74,12 @@ public final class InputFile implements BlockInput {
                 case FRAMES -> nextFrame();
                 case ONE_BINARY_BLOCK -> number == 1 ? in.readNBytes(MAX_BLOCK_BYTES) : null;
             };
-            return bytes == null ? null : new Raw(number, Bytes.wrap(bytes), form != Form.LINES, 0, false);
+            StateMarks marks = StateMarks.NONE;
+            if (form == Form.FRAMES && bytes != null && MarksFrame.isOne(bytes)) {
+                marks = MarksFrame.parse(bytes);
+                bytes = Optional.ofNullable(nextFrame()).orElseThrow(EOFException::new);
+            }
+            return bytes == null ? null : new Raw(number, Bytes.wrap(bytes), form != Form.LINES, marks);
         } catch (IOException e) {
             String problem = e instanceof EOFException ? "the file ends early" : e.getMessage();
             throw new SetupException((number == 0 ? path : label() + " " + number) + ": " + problem, e);
@@ -118,7 +125,7 @@ public final class InputFile implements BlockInput {
         } else if (start.startsWith(BINARY_BLOCK)) {
             return Form.ONE_BINARY_BLOCK;
         }
-        return start.endsWith(BINARY_BLOCK) ? Form.FRAMES : Form.LINES;
+        return start.endsWith(BINARY_BLOCK) || start.endsWith(Integer.toHexString(MarksFrame.MAGIC)) ? Form.FRAMES : Form.LINES;
     }
 
     /** The next eight bytes, in hex. */

@@ -19,13 +19,16 @@ import tipfleet.runtime.os.SetupException;
 
 /** The blocks of all inputs, in order of height. It throws at a gap, at a wrong parent, and where inputs overlap and differ. */
 final class JoinedInputs {
+    interface Comparison {
+        void of(BlockInfo input, BlockInfo published, String place) throws IOException;
+    }
+
     private final ImportNotes<Note> notes;
     private final Deque<LoadedInput> waiting;
     private final List<Cursor> open = new ArrayList<>();
     private final long endHeight;
     private final StartingStates states;
     private long height;
-    private @Nullable LoadedInput stateInput;
     private @Nullable BlockInfo last;
     private Hash digest = new Hash(0, 0, 0, 0);
 
@@ -43,8 +46,8 @@ final class JoinedInputs {
                     "the ledger would begin at " + waiting.getFirst().label() + " " + height
                             + " without the accounts that it does not change; give that range --state");
         }
-        states = new StartingStates(height);
         endHeight = inputs.stream().mapToLong(LoadedInput::endHeight).max().orElseThrow();
+        states = new StartingStates(height, endHeight);
     }
 
     /** That of the next block. */
@@ -74,9 +77,9 @@ final class JoinedInputs {
         return endHeight - height;
     }
 
-    /** Those that the blocks so far have marked. */
+    /** Those of the blocks so far. */
     List<StartingState> states() {
-        return states.known();
+        return states.all();
     }
 
     /** Reads on to that height, and returns a digest of the blocks below it and their marks. It does not depend on their inputs' form. */
@@ -85,14 +88,26 @@ final class JoinedInputs {
         return digest;
     }
 
-    /** Reads on to that block's height, if it is still to come, and throws unless the inputs have the same content there, or theirs is excused. */
-    void requireContent(BlockInfo imported, Parallel.Call<BlockInfo, Boolean> excused) throws IOException {
-        requireHash(imported.height(), imported.hash());
-        if (last != null && last.height() == imported.height() && !last.equals(imported) && !excused.with(last)) {
-            throw new SetupException(
-                    "%s: an earlier import has published other content for block %d, which cannot be replaced"
-                            .formatted(open.getFirst().place(last.height()), last.height()));
+    /** Reads on to that published block's height, if it is still to come, and compares it with the inputs' block. */
+    void compare(BlockInfo published, Comparison comparison) throws IOException {
+        requireHash(published.height(), published.hash());
+        if (last != null && last.height() == published.height()) {
+            comparison.of(last, published, open.getFirst().place(published.height()));
         }
+    }
+
+    void requireContent(BlockInfo published) throws IOException {
+        compare(published, (input, _, place) -> {
+            if (!input.equals(published)) {
+                throw otherContent(place, input.height());
+            }
+        });
+    }
+
+    static SetupException otherContent(String place, long height) {
+        return new SetupException(
+                "%s: an earlier import has published other content for block %d, which cannot be replaced"
+                        .formatted(place, height));
     }
 
     /** So many blocks, or all that are left. */
@@ -117,16 +132,15 @@ final class JoinedInputs {
 
         Cursor first = open.getFirst();
         Entry entry = first.at(height);
+        List<StartingStates.Copy> copies = new ArrayList<>();
         for (Cursor other : open) {
             if (!other.at(height).block().equals(entry.block())) {
                 throw new SetupException("block %d differs between %s and %s"
                         .formatted(height, first.place(height), other.place(height)));
             }
-            if (states.take(other.at(height))) {
-                stateInput = other.input;
-            }
+            copies.add(new StartingStates.Copy(other.at(height).marks(), other.input.firstHeight(), other.place(height)));
         }
-        requirePartOfState(first);
+        states.take(height, copies);
         if (last != null) {
             LoadedInput.requireChild(last.header(), entry.block(), first.place(height));
         }
@@ -139,24 +153,16 @@ final class JoinedInputs {
         return last;
     }
 
-    /** Only the input that began a starting state has its other parts, unless one file was split into several. */
-    private void requirePartOfState(Cursor next) throws IOException {
-        LoadedInput began = stateInput;
-        long stateFrom = states.last().stateFrom();
-        if (stateFrom >= endHeight) {
-            throw new SetupException("%s: the starting state takes the blocks up to %d, but the inputs end at %d"
-                    .formatted(next.place(height), stateFrom, endHeight - 1));
-        } else if (began != null
-                && height <= stateFrom
-                && open.stream()
-                        .noneMatch(cursor -> cursor.input.source() == began.source()
-                                && (began.source() == Source.FILE
-                                        || cursor.input.firstHeight() == began.firstHeight()))) {
-            throw new SetupException(
-                    ("%s lacks its part of the starting state, which takes the blocks up to %d. Give all of those from the"
-                                    + " same source: as files, or in one range with at least --to %d")
-                            .formatted(next.place(height), stateFrom, stateFrom));
+    /** The blocks from that height up to but not including the other, unchecked. Nothing may have been read yet. */
+    List<BlockInfo> between(long from, long end) throws IOException {
+        List<BlockInfo> blocks = new ArrayList<>();
+        for (LoadedInput input : waiting) {
+            Cursor cursor = new Cursor(input);
+            while (from + blocks.size() < Math.min(end, input.endHeight())) {
+                blocks.add(cursor.at(from + blocks.size()).block());
+            }
         }
+        return blocks;
     }
 
     private final class Cursor {

@@ -1,5 +1,6 @@
 package tipfleet.bulk;
 
+import tipfleet.storage.blockjson.StateMarks;
 import java.util.HexFormat;
 import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
@@ -16,7 +17,7 @@ record LoadedInput(String label, long firstHeight, long count, List<Hash> notes,
     static final int BLOCKS_PER_NOTE = 256;
 
     /** @param raw the digest of its bytes in the input, by which a repeat knows it without parsing it */
-    record Entry(BlockInfo block, long number, Hash raw, long stateFrom, boolean stateBegins) {}
+    record Entry(BlockInfo block, long number, Hash raw, StateMarks marks) {}
 
     record Note(List<Entry> entries) {}
 

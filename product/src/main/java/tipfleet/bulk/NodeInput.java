@@ -1,5 +1,6 @@
 package tipfleet.bulk;
 
+import tipfleet.storage.blockjson.StateMarks;
 import java.io.IOException;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,7 @@ public final class NodeInput implements BlockInput {
                 block.height(),
                 Bytes.wrap(BinaryBlock.toBytes(block)),
                 true,
-                range.stateFrom(),
-                beginsLedger && block.height() == from);
+                beginsLedger && block.height() == from ? new StateMarks(true, range.stateFrom(), 0) : StateMarks.NONE);
     }
 
     @Override

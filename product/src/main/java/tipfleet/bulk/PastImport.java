@@ -71,8 +71,7 @@ public final class PastImport {
         Catalog fleets = new ArchivedCatalogs(archive, chain).read();
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
-        check(chain, own, lowest, fleets.seams());
-        ImportedPast past = extended(chain, own.height());
+        ImportedPast past = joined(chain, own, lowest);
         if (past.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
             return past;
@@ -99,37 +98,6 @@ public final class PastImport {
         return new Catalog(imported.salt(), own, imported.top(), LogHash.EMPTY, runs);
     }
 
-    /** The past that the fleet knows, with the inputs' starting states below it. */
-    private ImportedPast extended(Chain chain, long ownHeight) throws IOException {
-        ImportedPast known = chain.past();
-        JoinedInputs blocks = bulk.blocks();
-        long first = blocks.height();
-        long end = known == null ? ownHeight : known.firstHeight();
-        blocks.visitBelow(first < end ? end : ownHeight, (_, _) -> {});
-        List<StartingState> states = new ArrayList<>(blocks.states());
-        if (known != null && first >= end) {
-            if (first == end && ImportedPast.of(first, ownHeight, states).stateFrom() != known.stateFrom()) {
-                throw new SetupException(
-                        "an earlier import has published these blocks with another stateFrom, which cannot be replaced");
-            }
-            return known;
-        }
-        if (known != null) {
-            states.addAll(beginsWithState(known, chain) ? known.states() : known.knownStates());
-        }
-        StartingStates.requireFew(states);
-        return ImportedPast.of(first, ownHeight, states);
-    }
-
-    /** A first block that lists all its changes reads like any other, whether or not it also has a state. */
-    private boolean beginsWithState(ImportedPast past, Chain chain) throws IOException {
-        BlockInfo first = new ArchivedLog(archive, chain)
-                .from(past.firstSequence())
-                .getFirst()
-                .block();
-        return past.stateFrom() != 0 || new UnlistedAccounts(SeamAccounts.read(archive, first)).anyHasLost();
-    }
-
     private Chain chain() throws IOException {
         Chain chain = ArchiveRecords.newestChain(archive);
         if (chain == null || chain.tip() == null) {
@@ -151,8 +119,8 @@ public final class PastImport {
                 : new ArchivedLog(archive, chain).from(0).getFirst().block();
     }
 
-    /** Throws unless the inputs join the fleet's lowest block, and have the fleet's blocks wherever both have a final one. */
-    private void check(Chain chain, BlockHeader own, long lowest, Set<Long> seams) throws IOException {
+    /** The past with the inputs. They must join the fleet's lowest block, and have the fleet's blocks wherever both have a final one. */
+    private ImportedPast joined(Chain chain, BlockHeader own, long lowest) throws IOException {
         JoinedInputs blocks = bulk.blocks();
         long first = blocks.height();
         if (first >= own.height()) {
@@ -172,6 +140,7 @@ public final class PastImport {
         if (lowest == own.height()) {
             blocks.requireHash(own.height() - 1, own.parent());
         }
+        PastStates states = new PastStates(bulk, chain, own.height());
         new ArchivedLog(archive, chain)
                 .forEach(lowest - own.height(), blocks.height() + blocks.remaining() + 1 - own.height(), entry -> {
                     if (!entry.abandoned()) {
@@ -179,31 +148,10 @@ public final class PastImport {
                                 entry.block().height() - 1, entry.block().parent());
                     }
                     if (entry.sequence() < 0) {
-                        blocks.requireContent(
-                                entry.block(),
-                                given -> given.height() > first
-                                        && lacksOnlyState(given, entry.block(), first, chain, seams));
+                        blocks.compare(entry.block(), states::compare);
                     }
                 });
-    }
-
-    /** An earlier import's first blocks have a starting state, which an input from further down lacks. One with no mark must agree with it. */
-    private boolean lacksOnlyState(BlockInfo given, BlockInfo imported, long first, Chain chain, Set<Long> seams)
-            throws IOException {
-        long height = given.height();
-        if (chain.past() != null
-                && chain.past().states().stream()
-                        .anyMatch(state ->
-                                first < state.height() && state.height() <= height && height <= state.lastHeight())) {
-            return true;
-        }
-        Block changes = SeamAccounts.read(archive, given);
-        Block state = SeamAccounts.read(archive, imported);
-        return seams.contains(height)
-                && given.header().equals(imported.header())
-                && changes.transactions().equals(state.transactions())
-                && changes.ethereum().equals(state.ethereum())
-                && Set.copyOf(state.accounts()).containsAll(changes.accounts());
+        return states.past();
     }
 
     private void requireDistinctHashes(Chain chain, ImportedPast past, long lowest) throws IOException {

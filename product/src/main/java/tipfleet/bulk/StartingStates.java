@@ -1,48 +1,102 @@
 package tipfleet.bulk;
 
+import tipfleet.runtime.os.SetupException;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.StartingState;
-import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.blockjson.StateMarks;
 
-/** The starting states that the marks of an import's blocks describe, as those are read in order. */
+/** The starting states that an import's inputs mark, as their blocks are read in order. The lowest block has one, marked or not. */
 final class StartingStates {
+    /**
+     * One input's copy of a block.
+     *
+     * @param inputHeight that of the input's first block
+     */
+    record Copy(StateMarks marks, long inputHeight, String place) {}
+
     private final List<StartingState> states = new ArrayList<>();
+    private final long endHeight;
 
-    private boolean isFirstMarked;
+    /** Whether the last state's parts have had numbers so far. */
+    private boolean isNumbered;
 
-    StartingStates(long firstHeight) {
-        states.add(new StartingState(firstHeight, 0));
+    StartingStates(long firstHeight, long endHeight) {
+        states.add(StartingState.assumedAt(firstHeight));
+        this.endHeight = endHeight;
     }
 
-    /** Returns whether that block's marks say anything new. */
-    boolean take(LoadedInput.Entry entry) {
-        long height = entry.block().height();
-        StartingState before = last();
-        isFirstMarked |= entry.stateBegins() && height == states.getFirst().height();
-        if (entry.stateBegins() && height > before.height()) {
-            states.add(new StartingState(height, entry.stateFrom()));
-            requireFew(states);
-        } else if (entry.stateFrom() > before.stateFrom()) {
-            states.set(states.size() - 1, new StartingState(before.height(), entry.stateFrom()));
+    /** Throws unless the marks have one meaning, and show that a state's part belongs to it. */
+    void take(long height, List<Copy> copies) {
+        for (Copy copy : copies) {
+            if (begins(height, copy)) {
+                begin(new StartingState(height, copy.marks().stateFrom()), copy.place());
+            }
         }
-        return !last().equals(before);
+
+        StartingState state = last();
+        long part = height <= state.stateFrom() ? height - state.height() : 0;
+        boolean hasNumber = false;
+        for (Copy copy : copies) {
+            hasNumber |= copy.marks().part() != 0;
+            if (copy.marks().part() != 0 && copy.marks().part() != part) {
+                throw new SetupException("%s has a part of the starting state of block %d, which no input begins"
+                        .formatted(copy.place(), height - copy.marks().part()));
+            }
+        }
+        if (part != 0
+                && !hasNumber
+                && (isNumbered || copies.stream().allMatch(copy -> copy.inputHeight() > state.height()))) {
+            throw new SetupException(
+                    ("%s lacks its part of the starting state, or the statePart that would show it. That state takes the"
+                                    + " blocks up to %d: give them all in one file, or in one range with at least --to %d")
+                            .formatted(copies.getFirst().place(), state.stateFrom(), state.stateFrom()));
+        }
+        isNumbered = hasNumber;
     }
 
     StartingState last() {
         return states.getLast();
     }
 
-    /** A first block with no mark may be any block of a chain that was split into files. */
-    List<StartingState> known() {
-        return List.copyOf(states.subList(isFirstMarked || states.getFirst().stateFrom() != 0 ? 0 : 1, states.size()));
+    /** Lowest first. */
+    List<StartingState> all() {
+        return List.copyOf(states);
     }
 
-    static void requireFew(List<StartingState> states) {
-        if (states.size() > ImportedPast.MAX_STATES) {
-            throw new SetupException("a ledger may have at most " + ImportedPast.MAX_STATES
+    /** The fleet's own state is not among those that count. */
+    static void requireFew(int imported) {
+        if (imported > ImportedPast.MAX_STATES) {
+            throw new SetupException("a ledger's past may have at most " + ImportedPast.MAX_STATES
                     + " starting states, and each import brings one");
         }
+    }
+
+    /** An export of release 0.7.0 has only {@code stateFrom}, on its first line. */
+    private boolean begins(long height, Copy copy) {
+        StateMarks marks = copy.marks();
+        if (marks.begins() || marks.stateFrom() < Math.max(1, height)) {
+            return marks.begins();
+        } else if (copy.inputHeight() != height && marks.stateFrom() != last().stateFrom()) {
+            throw new SetupException(copy.place()
+                    + " has stateFrom without stateBegins; put both on the first block of that starting state");
+        }
+        return copy.inputHeight() == height
+                && (height == last().height() || marks.stateFrom() != last().stateFrom());
+    }
+
+    private void begin(StartingState state, String place) {
+        if (state.stateFrom() >= endHeight) {
+            throw new SetupException("%s: the starting state takes the blocks up to %d, but the inputs end at %d"
+                    .formatted(place, state.stateFrom(), endHeight - 1));
+        } else if (state.height() == last().height()) {
+            StartingState other = states.removeLast();
+            if (!other.assumed() && other.lastHeight() != state.lastHeight()) {
+                throw new SetupException(place + ": another input gives that block another stateFrom");
+            }
+        }
+        states.add(state);
+        requireFew(states.size() - 1);
     }
 }

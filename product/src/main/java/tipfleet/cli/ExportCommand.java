@@ -1,5 +1,8 @@
 package tipfleet.cli;
 
+import tipfleet.protocol.ledger.Block;
+import tipfleet.bulk.MarksFrame;
+import tipfleet.storage.blockjson.StateMarks;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -76,33 +79,25 @@ final class ExportCommand implements Callable<Integer> {
     private void print(BlockExport blocks, ExportMarks marks) throws IOException {
         // System.out would swallow a failed write, and an export cut short by a full disk would look complete.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        if (!chain) {
-            print(new BlockJson.Exported(blocks.block(hash), 0, null), out);
-            return;
-        } else if (marks.hasStateInParts()) {
-            requireJson("this ledger's starting state came in parts");
+        if (chain) {
+            blocks.chain(hash, each -> {
+                Block block = blocks.block(each);
+                print(block, marks.next(block.height()), out);
+            });
+        } else {
+            print(blocks.block(hash), StateMarks.NONE, out);
         }
-        blocks.chain(hash, each -> print(marks.mark(blocks.block(each)), out));
     }
 
-    private void print(BlockJson.Exported exported, OutputStream out) throws IOException {
-        if (exported.stateBegins()) {
-            requireJson("a second starting state begins at block "
-                    + exported.block().height());
-        }
+    private void print(Block block, StateMarks marks, OutputStream out) throws IOException {
         if (binary) {
-            out.write(BranchBody.frame(exported.block()));
+            out.write(MarksFrame.of(marks));
+            out.write(BranchBody.frame(block));
         } else {
-            BlockJson.write(exported, out);
+            BlockJson.write(new BlockJson.Exported(block, marks, null), out);
             out.write('\n');
         }
         out.flush();
-    }
-
-    private void requireJson(String fact) {
-        if (binary) {
-            throw new SetupException(fact + ", which only JSON can say; leave out --binary");
-        }
     }
 
     /** That of the archive's newest record, or if that has no tip, the newest in a replica's folder. */

@@ -1,5 +1,12 @@
 package tipfleet.bulk;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import tipfleet.ingest.publish.BranchBody;
+import tipfleet.protocol.chain.StartingState;
+import tipfleet.protocol.chain.ImportedPast;
+import tipfleet.storage.blockjson.StateMarks;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.ALICE;
@@ -35,7 +42,7 @@ import tipfleet.testing.KnownIssue;
 class StartingStatesTest extends ImportFixture {
     @Test
     void eachKeepsItsIncompleteHeightsThroughImportAndExport() throws IOException {
-        String text = lines(0, 3) + state(3, 105) + lines(4, 7) + state(7, 108) + lines(8, 10);
+        String text = state(0, 0) + lines(1, 3) + state(3, 105) + lines(4, 7) + state(7, 108) + lines(8, 10);
         run(archive, file("a", text));
 
         Chain chain = ArchiveRecords.newestChain(archive);
@@ -50,97 +57,118 @@ class StartingStatesTest extends ImportFixture {
                     .isEqualTo(blocks.subList(0, count));
         }
 
-        byte[] exported = export(chain);
+        byte[] exported = export(chain, false);
         FakeObjectStore second = markedArchive();
         run(second, file("exported", exported));
         assertThat(ArchiveRecords.newestChain(second)).isEqualTo(chain);
+        FakeObjectStore third = markedArchive();
+        run(third, file("binary", export(chain, true)));
+        assertThat(ArchiveRecords.newestChain(third)).isEqualTo(chain);
         assertThatThrownBy(() -> run(second, file("unmarked", lines(0, 10)))).hasMessageContaining("other blocks");
         assertThatThrownBy(() -> BlockJson.readEach(new ByteArrayInputStream(exported), _ -> {}))
                 .hasMessageContaining("a second starting state begins at block 103");
     }
 
+    /** Without the marks, an import that has older blocks too gives their accounts back. */
     @Test
-    void onlyAnUnlistedAccountThatHasLostMoneyShowsABlockToBeAState() {
-        assertThat(new UnlistedAccounts(passingOn(5)).anyHasLost()).isFalse();
-        assertThat(new UnlistedAccounts(passingOn(5)).all()).containsExactly(NOBODY);
-        assertThat(new UnlistedAccounts(passingOn(6)).anyHasLost()).isTrue();
+    void anExportKeepsEveryStateBesideOlderBlocks() throws IOException {
+        run(archive, file("a", lines(3, 6) + state(6, 0) + lines(7, 10)));
+        Path exported = file("exported", export(ArchiveRecords.newestChain(archive), false));
+
+        assertThat(imported(file("older", lines(0, 3)), exported).past())
+                .isEqualTo(ImportedPast.of(List.of(StartingState.assumedAt(100), new StartingState(103, 0)), 106));
     }
 
     @Test
-    void anothersCreationDoesNotCoverWhatASenderHasPaid() {
-        Block state = new Block(
-                1,
-                Sample.hash(2),
-                Sample.hash(1),
-                0,
-                List.of(payment(3, NOBODY, BOB, 500), payment(4, ALICE, null, 1000)),
-                List.of(Account.unknown(ALICE), Account.unknown(BOB)),
-                Bytes.EMPTY);
+    void filesMayJoinInsideAStateOnlyIfItsPartsAreNumbered() throws IOException {
+        run(archive, file("a", state(0, 104) + lines(1, 10)));
+        Chain chain = ArchiveRecords.newestChain(archive);
+        List<String> exported = new String(export(chain, false), UTF_8).lines().toList();
+        String head = String.join("\n", exported.subList(0, 2)) + "\n";
+        Path tail = file("tail", String.join("\n", exported.subList(2, 10)));
+        Path plain = file("plain", lines(2, 10));
 
-        assertThat(new UnlistedAccounts(state).anyHasLost()).isTrue();
+        assertThat(imported(file("head", head), tail)).isEqualTo(chain);
+        for (String start : List.of(head, state(0, 104) + lines(1, 2))) {
+            assertThatThrownBy(() -> imported(file("start", start), plain))
+                    .hasMessageContaining("plain, line 1 lacks its part");
+        }
+        assertThatThrownBy(() -> imported(file("both", head + lines(2, 10))))
+                .hasMessageContaining("both, line 3 lacks its part");
+        assertThatThrownBy(() -> imported(file("other", lines(0, 2)), tail))
+                .hasMessageContaining("state of block 100, which no input begins");
+        assertThatThrownBy(() -> imported(tail)).hasMessageContaining("which no input begins");
     }
 
-    /** Without the mark, an import that has older blocks too gives their accounts back. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void anExportMarksEveryStateThoughNoPaymentShowsIt(int index) throws IOException {
-        run(
-                archive,
-                file("a", lines(0, 3) + "{\"stateBegins\":true," + lines(3, 10).substring(1)));
-        ExportMarks marks = new ExportMarks(ArchiveRecords.newestChain(archive));
-        List<BlockJson.Exported> exported = blocks.stream()
-                .map(block -> new Block(
-                        block.height(), block.hash(), block.parent(), 0, List.of(), block.accounts(), Bytes.EMPTY))
-                .map(marks::mark)
-                .toList();
+    @Test
+    void aBareStateFromBeginsAStateOnAFilesFirstLineAndIsRefusedElsewhere() throws IOException {
+        String later = "{\"stateFrom\":105," + lines(3, 10).substring(1);
 
-        KnownIssue.shows(() -> assertThat(exported.get(index).stateBegins()).isTrue());
+        Chain chain = imported(file("a", lines(0, 3)), file("b", later));
+
+        assertThat(chain.past()).isEqualTo(ImportedPast.of(List.of(StartingState.assumedAt(100)), 103));
+        assertThat(chain.tip().finality().stateFrom()).isEqualTo(105);
+        assertRefused("c, line 4 has stateFrom without stateBegins", file("c", lines(0, 3) + later));
+        assertRefused("another stateFrom", file("b", later), file("d", state(3, 106) + lines(4, 10)));
     }
 
-    private static Transaction payment(int id, Address from, Address to, long value) {
-        return new Transaction(
-                Sample.hash(id),
-                from,
-                to,
-                Amount.of(value),
-                Amount.of(1),
-                0,
-                true,
-                Bytes.EMPTY,
-                Bytes.EMPTY,
-                List.of());
+    @Test
+    void aChainMayHaveAsManyStatesAsAFleetCanExport() throws IOException {
+        StringBuilder most = new StringBuilder();
+        for (int index = 0; index <= ImportedPast.MAX_STATES; index++) {
+            most.append(state(index, 0));
+        }
+
+        assertRefused("at most 256", file("more", most + state(ImportedPast.MAX_STATES + 1, 0)));
+        assertThat(imported(file("most", most.toString())).past().states()).hasSize(ImportedPast.MAX_STATES);
     }
 
-    /** A contract that the block does not list gets 5, and pays that much. */
-    private static Block passingOn(long value) {
-        Transaction call = new Transaction(
-                Sample.hash(3),
-                ALICE,
-                NOBODY,
-                Amount.of(5),
-                Amount.of(1),
-                0,
-                true,
-                Bytes.EMPTY,
-                Bytes.EMPTY,
-                List.of(new Transfer(null, NOBODY, BOB, Amount.of(value))));
-        return new Block(
-                1,
-                Sample.hash(2),
-                Sample.hash(1),
-                0,
-                List.of(call),
-                List.of(Account.unknown(ALICE), Account.unknown(BOB)),
-                Bytes.EMPTY);
+    @Test
+    void aStreamOfPostsTakesASecondStateOnlyIfItDropsNoAccount() throws Exception {
+        Account alice = new Account(ALICE, Amount.of(7), 0);
+        Account bob = new Account(BOB, Amount.of(7), 0);
+        String start = listing(0, true, alice) + listing(1, false, bob);
+
+        assertThat(posts(start + listing(2, true, alice, bob))).hasSize(3);
+        assertThat(posts(start + listing(2, false, Account.unknown(ALICE)) + listing(3, true, bob)))
+                .hasSize(4);
+        assertThatThrownBy(() -> posts(start + listing(2, true, bob))).hasMessageContaining("may drop");
+        assertThatThrownBy(() -> posts(listing(1, false, bob) + listing(2, true, bob)))
+                .hasMessageContaining("may drop");
     }
 
-    private byte[] export(Chain chain) throws IOException {
+    private static List<BlockJson.Exported> posts(String text) throws Exception {
+        List<BlockJson.Exported> posts = new ArrayList<>();
+        BlockJson.readEach(new ByteArrayInputStream(text.getBytes(UTF_8)), posts::add);
+        return posts;
+    }
+
+    private String listing(int index, boolean isState, Account... accounts) throws IOException {
+        Block like = blocks.get(index);
+        Block block = new Block(like.height(), like.hash(), like.parent(), 0, List.of(), List.of(accounts), Bytes.EMPTY);
+        return "{\"stateBegins\":" + isState + "," + line(block).substring(1);
+    }
+
+    private Chain imported(Path... files) throws IOException {
+        FakeObjectStore empty = markedArchive();
+        run(empty, files);
+        return ArchiveRecords.newestChain(empty);
+    }
+
+    private byte[] export(Chain chain, boolean binary) throws IOException {
         BlockExport export = BlockExport.from(null, archive, chain);
         ExportMarks marks = new ExportMarks(chain);
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         for (BlockExport.Wanted each : export.chain(chain.tip().block().hash())) {
-            BlockJson.write(marks.mark(export.block(each)), out);
-            out.write('\n');
+            Block block = export.block(each);
+            StateMarks next = marks.next(block.height());
+            if (binary) {
+                out.write(MarksFrame.of(next));
+                out.write(BranchBody.frame(block));
+            } else {
+                BlockJson.write(new BlockJson.Exported(block, next, null), out);
+                out.write('\n');
+            }
         }
         return out.toByteArray();
     }

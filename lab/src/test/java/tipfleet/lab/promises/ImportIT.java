@@ -46,6 +46,26 @@ class ImportIT {
     }
 
     @Test
+    void aFleetGoesOnFromAnImportThatEndsJustAfterItsSecondState() throws Exception {
+        List<Block> blocks = new ArrayList<>(chain(40));
+        // So many payments name every account, as a state must.
+        Block state = ledger.after(blocks.getLast(), 20);
+        List<String> lines = new ArrayList<>(blocks.stream().map(Block::toString).toList());
+        lines.add(state.json().put("stateBegins", true).toString());
+        lines.add(ledger.after(state).toString());
+        try (UpFleet fleet = importedFleet(1, Files.write(folder.resolve("blocks"), lines))) {
+            Block tip = ledger.after(state);
+            fleet.publish(tip);
+            assertRight(fleet, tip);
+            for (int count = 0; count < 90; count++) {
+                tip = ledger.after(tip);
+                fleet.publish(tip);
+            }
+            assertRight(fleet, tip);
+        }
+    }
+
+    @Test
     void aBackupOfAMergedImportRestoresWithRightAnswers() throws Exception {
         List<Block> blocks = chain(2_200);
         try (UpFleet fleet = importedFleet(blocks, 1)) {
@@ -100,7 +120,11 @@ class ImportIT {
                             .map(Http.JSON::readTree)
                             .toList()
                             .reversed())
-                    .isEqualTo(tip.chain().map(Block::json).toList());
+                    .isEqualTo(tip.chain()
+                            .map(block -> block.height() == 1_000 || block.height() == 1_300
+                                    ? block.json().put("stateBegins", true)
+                                    : block.json())
+                            .toList());
 
             restoreFromABackup(fleet);
             assertRight(fleet, tip);
@@ -134,13 +158,16 @@ class ImportIT {
 
     private UpFleet importedFleet(List<Block> blocks, int replicas) throws Exception {
         List<String> lines = blocks.stream().map(Block::toString).toList();
-        Path archive = folder.resolve("archive");
-        Launcher.Result result = Launcher.run(
-                "import",
-                "--archive",
-                archive,
+        return importedFleet(
+                replicas,
                 Files.write(folder.resolve("later"), lines.subList(100, lines.size())),
                 Files.write(folder.resolve("earlier"), lines.subList(0, 100)));
+    }
+
+    private UpFleet importedFleet(int replicas, Path... files) throws Exception {
+        Path archive = folder.resolve("archive");
+        Launcher.Result result = Launcher.run(
+                Stream.concat(Stream.of("import", "--archive", archive), Stream.of(files)).toArray());
         assertThat(result.status()).as(result.err()).isZero();
         return new UpFleet(
                 folder.resolve("imported"), "--archive", archive, "--replicas", replicas, "--ledger", "none");

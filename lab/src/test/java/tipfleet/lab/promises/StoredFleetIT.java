@@ -1,5 +1,6 @@
 package tipfleet.lab.promises;
 
+import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -114,6 +115,7 @@ class StoredFleetIT {
                 .orElseThrow();
 
         Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
+        ((ObjectNode) chain.getFirst()).put("stateBegins", true);
         assertThat(exported.out().lines().map(Http.JSON::readTree).toList().equals(chain))
                 .as("the exported chain is the published one; " + exported.err())
                 .isTrue();

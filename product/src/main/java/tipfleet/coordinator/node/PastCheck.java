@@ -45,12 +45,12 @@ final class PastCheck {
     void require(ImportedPast past, FleetStatus status) {
         Chain chain = status.chain();
         ImportedPast known = chain.past();
-        if (known != null && known.firstHeight() <= past.firstHeight()) {
+        if (known != null && (known.firstHeight() < past.firstHeight() || known.equals(past))) {
             return;
         } else if (chain.level() < FeatureLevel.TWO) {
             throw new ApiException(
                     409, "upgrade_unfinished", "the fleet takes no import until every node runs release 0.8.0");
-        } else if (known != null && !past.knownStates().containsAll(known.knownStates())) {
+        } else if (known != null && !past.continues(known)) {
             throw new ApiException(
                     409, "past_changed", "another import has added blocks meanwhile; run this one again");
         }

@@ -2,7 +2,6 @@ package tipfleet.protocol.chain;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * The blocks that imports have put below the fleet's own first block. They are no part of the settled log, and their entries have
@@ -10,8 +9,7 @@ import java.util.stream.Stream;
  *
  * @param firstHeight the lowest of them
  * @param stateFrom as in {@link Finality}, for the starting state at that height
- * @param knownStates the starting states that these blocks are known to have, lowest first, from level 2 on. The first block counts as
- *     one even if it is not among them, but only until an older import comes
+ * @param knownStates their starting states, lowest first. Release 0.7.0 recorded none
  */
 public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom, List<StartingState> knownStates) {
     /** Every tip carries them. */
@@ -26,22 +24,23 @@ public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom
         this(firstHeight, ownFirstHeight, stateFrom, List.of());
     }
 
-    /** The blocks from that height on, which may have a known state there. */
-    public static ImportedPast of(long firstHeight, long ownFirstHeight, List<StartingState> known) {
-        boolean isKnown = !known.isEmpty() && known.getFirst().height() == firstHeight;
-        return new ImportedPast(
-                firstHeight, ownFirstHeight, isKnown ? known.getFirst().stateFrom() : 0, known);
+    /** The blocks from the first of those states on. */
+    public static ImportedPast of(List<StartingState> states, long ownFirstHeight) {
+        return new ImportedPast(states.getFirst().height(), ownFirstHeight, states.getFirst().stateFrom(), states);
     }
 
     public long firstSequence() {
         return firstHeight - ownFirstHeight;
     }
 
-    /** The first block's and the known ones, lowest first. */
+    /** Lowest first, from that of the first block on. */
     public List<StartingState> states() {
-        return Stream.concat(Stream.of(new StartingState(firstHeight, stateFrom)), knownStates.stream())
-                .distinct()
-                .toList();
+        return knownStates.isEmpty() ? List.of(new StartingState(firstHeight, stateFrom, stateFrom == 0)) : knownStates;
+    }
+
+    /** Whether it has older blocks than that past, and every state that was marked there. */
+    public boolean continues(ImportedPast earlier) {
+        return firstHeight < earlier.firstHeight && earlier.states().stream().allMatch(state -> state.assumed() || knownStates.contains(state));
     }
 
     /** The one that the balances at that imported height rest on. */

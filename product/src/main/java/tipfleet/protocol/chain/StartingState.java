@@ -5,8 +5,17 @@ package tipfleet.protocol.chain;
  * place of its own changes, so an account that it lacks may have been deleted there.
  *
  * @param stateFrom as in {@link Finality}: the height of its last part, or 0 if the first block has it all
+ * @param assumed no mark said so: the block was only the lowest of its import, and may have been cut from a longer chain
  */
-public record StartingState(long height, long stateFrom) {
+public record StartingState(long height, long stateFrom, boolean assumed) {
+    public StartingState(long height, long stateFrom) {
+        this(height, stateFrom, false);
+    }
+
+    public static StartingState assumedAt(long height) {
+        return new StartingState(height, 0, true);
+    }
+
     public long lastHeight() {
         return Math.max(height, stateFrom);
     }

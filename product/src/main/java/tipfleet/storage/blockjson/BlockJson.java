@@ -26,6 +26,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class BlockJson {
     static final String STATE_FROM = "stateFrom";
     static final String STATE_BEGINS = "stateBegins";
+    static final String STATE_PART = "statePart";
     static final String HEAD = "head";
 
     /** Of an {@code ethereum} member, which counts from the member itself in every form of a block. */
@@ -63,14 +64,16 @@ public final class BlockJson {
     /**
      * A block in a stream of them.
      *
-     * @param stateFrom the mark to post it with, which the first block of an exported chain carries; 0 for none
      * @param head whether a branch ends with it; null if the stream does not say
-     * @param stateBegins whether a new starting state begins with it, which replaces the accounts of all earlier blocks
      */
-    public record Exported(
-            Block block, long stateFrom, @Nullable Boolean head, boolean stateBegins) {
+    public record Exported(Block block, StateMarks marks, @Nullable Boolean head) {
         public Exported(Block block, long stateFrom, @Nullable Boolean head) {
-            this(block, stateFrom, head, false);
+            this(block, new StateMarks(false, stateFrom, 0), head);
+        }
+
+        /** The mark to post it with; 0 for none. */
+        public long stateFrom() {
+            return marks.stateFrom();
         }
     }
 
@@ -93,15 +96,10 @@ public final class BlockJson {
             consumer.begins();
             return BlockReader.readExported(json);
         };
+        PostableStates states = new PostableStates();
         try (JsonValues values = new JsonValues(in)) {
             for (Exported block = values.next(reader); block != null; block = values.next(reader)) {
-                if (block.stateBegins()) {
-                    throw new MalformedBlockException(
-                            FieldPath.ROOT,
-                            "a second starting state begins at block "
-                                    + block.block().height() + ", so only `import` can load this chain");
-                }
-                consumer.accept(block);
+                consumer.accept(states.take(block));
             }
         }
     }
@@ -155,11 +153,14 @@ public final class BlockJson {
             json.writeStringProperty("hash", block.hash().toString());
             json.writeStringProperty("parent", block.parent().toString());
             json.writeNumberProperty("time", block.time());
-            if (exported.stateBegins()) {
+            if (exported.marks().begins()) {
                 json.writeBooleanProperty(STATE_BEGINS, true);
             }
             if (exported.stateFrom() != 0) {
                 json.writeNumberProperty(STATE_FROM, exported.stateFrom());
+            }
+            if (exported.marks().part() != 0) {
+                json.writeNumberProperty(STATE_PART, exported.marks().part());
             }
             json.writeArrayPropertyStart("transactions");
             block.transactions().forEach(transaction -> write(transaction, withEmptyData, json));

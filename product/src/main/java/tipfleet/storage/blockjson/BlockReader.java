@@ -42,6 +42,7 @@ final class BlockReader {
 
     private long stateFrom;
     private boolean stateBegins;
+    private long statePart;
     private @Nullable Boolean head;
 
     private BlockReader(JsonParser json, boolean exported) {
@@ -55,7 +56,8 @@ final class BlockReader {
 
     static BlockJson.Exported readExported(JsonParser json) {
         BlockReader reader = new BlockReader(json, true);
-        return new BlockJson.Exported(reader.block(), reader.stateFrom, reader.head, reader.stateBegins);
+        Block block = reader.block();
+        return new BlockJson.Exported(block, new StateMarks(reader.stateBegins, reader.stateFrom, reader.statePart), reader.head);
     }
 
     private Block block() {
@@ -79,6 +81,7 @@ final class BlockReader {
                 case String other when exported && other.equals(BlockJson.STATE_FROM) -> stateFrom = wholeNumber();
                 case String other when exported && other.equals(BlockJson.HEAD) -> head = truth();
                 case String other when exported && other.equals(BlockJson.STATE_BEGINS) -> stateBegins = truth();
+                case String other when exported && other.equals(BlockJson.STATE_PART) -> statePart = wholeNumber();
                 default -> json.skipChildren();
             }
         }

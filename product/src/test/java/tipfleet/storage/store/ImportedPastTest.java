@@ -1,5 +1,8 @@
 package tipfleet.storage.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.storage.blockjson.StateMarks;
+import tipfleet.bulk.MarksFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,21 +132,18 @@ class ImportedPastTest {
         assertThatThrownBy(() -> importBlocks(corrected)).hasMessageContaining("other content for block 98");
     }
 
-    @Test
-    void anOlderImportKeepsOnlyTheStatesThatAreKnown() throws IOException {
-        start(9, 1, 2);
-        stateHeights.add(96L);
-        // Block 96 lists none of its payers, so it must be a state. Block 92 lists all, as any block does.
-        past.set(86, with(past.get(86), past.get(86).hash(), List.of()));
-        past.set(82, listingItsParties(past.get(82)));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepeatThatAddsOrDropsAMarkIsRefused(boolean adds) throws IOException {
+        startWithAnAccountThatBlock98Lacks();
+        markBlock98(!adds);
+        fleet.past = importBlocks(past.subList(86, 90));
 
-        for (int first : List.of(86, 82, 78)) {
-            fleet.past = importBlocks(past.subList(first, first + 4));
+        markBlock98(adds);
+        for (int first : List.of(87, 86, 84)) {
+            assertThatThrownBy(() -> importBlocks(past.subList(first, 90)))
+                    .hasMessageContaining("block 98 with another stateBegins");
         }
-        fleet.round();
-
-        assertThat(fleet.past.knownStates()).containsExactly(new StartingState(96, 0));
-        assertThat(refusals(fleet.past)).isZero();
     }
 
     @Test
@@ -166,19 +166,66 @@ class ImportedPastTest {
     }
 
     @Test
-    void anUnmarkedStateThatListsItsPayersStillReplacesOlderAccounts() throws IOException {
+    void aStateThatAnOverlapHasShownOutlastsRepeatsAndAThirdImport() throws IOException {
+        startWithAnAccountThatBlock98Lacks();
+        fleet.past = importBlocks(past.subList(88, 90));
+        List<Block> changes = new ArrayList<>(past);
+        changes.set(88, with(past.get(88), past.get(88).hash(), List.of(Account.unknown(Sample.NOBODY))));
+
+        for (int first : List.of(86, 86, 82)) {
+            fleet.past = importBlocks(changes.subList(first, 90));
+            fleet.rest();
+        }
+
+        stateHeights.add(98L);
+        assertThat(refusals(fleet.past)).isZero();
+        assertThat(balanceAtBlock98()).isEqualTo(Amount.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOlderImportMustSayWhetherAnUnmarkedFirstBlockHasDroppedAnAccount(boolean isState) throws IOException {
+        startWithAnAccountThatBlock98Lacks();
+        fleet.past = importBlocks(past.subList(88, 90));
+        assertThatThrownBy(() -> importBlocks(past.subList(82, 88)))
+                .hasMessageContaining("began at block 98 with no mark, and that block does not list " + Sample.NOBODY);
+
+        markBlock98(isState);
+        fleet.past = importBlocks(past.subList(82, 89));
+
+        assertThat(balanceAtBlock98()).isEqualTo(Amount.of(isState ? 0 : 7));
+        assertThat(refusals(fleet.past)).isZero();
+    }
+
+    @Test
+    void anUnmarkedFirstBlockThatDropsNothingIsJudgedAgainWhenMoreAccountsComeBelowIt() throws IOException {
+        start(9, 1, 2);
+        past.set(86, with(past.get(86), past.get(86).hash(), List.of(new Account(Sample.NOBODY, Amount.of(7), 0))));
+        past.set(87, with(past.get(87), past.get(87).hash(), past.get(88).accounts()));
+        fleet.past = importBlocks(past.subList(88, 90));
+        fleet.past = importBlocks(past.subList(87, 88));
+
+        assertThatThrownBy(() -> importBlocks(past.subList(86, 88))).hasMessageContaining("block 98 with no mark");
+    }
+
+    private void startWithAnAccountThatBlock98Lacks() throws IOException {
         start(9, 1, 2);
         past.set(88, listingItsParties(past.get(88)));
         past.set(87, with(past.get(87), past.get(87).hash(), List.of(new Account(Sample.NOBODY, Amount.of(7), 0))));
-        fleet.past = importBlocks(past.subList(88, 90));
-        fleet.past = importBlocks(past.subList(82, 88));
-        fleet.round();
+    }
 
+    private void markBlock98(boolean isState) {
+        var _ = isState ? stateHeights.add(98L) : stateHeights.remove(98L);
+    }
+
+    private Amount balanceAtBlock98() throws IOException {
+        fleet.round();
+        List<Amount> found = new ArrayList<>();
         try (Snapshot snapshot =
                 fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash(), fleet.past)) {
-            KnownIssue.shows(Stores.waiting(() ->
-                    assertThat(snapshot.account(Sample.NOBODY, 98).balance()).isEqualTo(Amount.ZERO)));
+            Stores.waiting(() -> found.add(snapshot.account(Sample.NOBODY, 98).balance())).run();
         }
+        return found.getFirst();
     }
 
     private static Block listingItsParties(Block block) {
@@ -195,6 +242,7 @@ class ImportedPastTest {
     @Test
     void twoMachinesImportOnePastAfterAnother() throws Exception {
         start(8, 1, 2);
+        stateHeights.add(96L);
         for (int first : List.of(86, 82)) {
             writeRecord();
             List<ImportedPast> marks = Parallel.mapAll(List.of(0, 1), place -> {
@@ -339,7 +387,10 @@ class ImportedPastTest {
     private ImportedPast importShare(List<Block> blocks, ImportShare share) throws IOException {
         Path scratch = Files.createTempDirectory(folder, "import");
         try (OutputStream out = Files.newOutputStream(scratch.resolve("blocks"))) {
-            Parallel.forEach(blocks, 1, block -> out.write(BranchBody.frame(block)));
+            Parallel.forEach(blocks, 1, block -> {
+                out.write(MarksFrame.of(new StateMarks(stateHeights.contains(block.height()), 0, 0)));
+                out.write(BranchBody.frame(block));
+            });
         }
         try (BulkImport bulk = new BulkImport(
                 fleet.bucket, fleet.fleet, fleet.policy.with(Indexes.STANDARD.at(level)), share, 2, scratch)) {
