@@ -56,6 +56,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [Deletions](deletions.md) | Each deletion and overwrite, with what proves it safe. A check may end as unknown. |
+| [Starting states](starting-states.md) | An export marks every state, an import forgets none, and a block that could mean two things is refused. |
 | [The import's manifest](import-manifest.md) | An import claims its archive first, and binds its input, with no conditional write. |
 | [Counting again](counting-again.md) | A new index counts every kind of transfer, and keeps addresses with one point apart. |
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |

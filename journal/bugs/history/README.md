@@ -4,7 +4,7 @@
 
 **Usual causes:** Objects did not name their history, and a replica assumed that the archive only moves forward.
 
-- [Exports and imports guess where a state begins (open)](starting-states-are-guessed.md)
+- [Exports and imports guessed where a state begins](starting-states-are-guessed.md)
 - [A funded creation in a file's first block let an older import revive an emptied account](creation-hides-starting-state.md)
 - [When a backup took the archive's place, replicas evicted the only copies of served blocks](backup-archive-put-back-loses-blocks.md)
 - [A file that the disk could not read was never fetched again](bad-sector-not-mended.md)
