@@ -58,3 +58,4 @@
 - [Replicas kept reading a history host's damaged block, and the host was never told](damaged-host-is-asked-again.md)
 - [A page of history stayed refused after its block had been repaired](repaired-block-stays-refused.md)
 - [An old folder kept an import that a restore had undone](old-folder-keeps-undone-import.md)
+- [Three results of an import that stopped between its catalog and its mark (one open)](unfinished-import-below-a-fleet.md)

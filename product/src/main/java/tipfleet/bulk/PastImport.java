@@ -123,14 +123,16 @@ public final class PastImport {
     private ImportedPast joined(Chain chain, BlockHeader own, long lowest) throws IOException {
         JoinedInputs blocks = bulk.blocks();
         long first = blocks.height();
+        long served = chain.past() == null ? own.height() : chain.past().firstHeight();
+        // The catalog of an unfinished import has its blocks, but only the inputs have their marks.
+        long end = Math.max(served, lowest);
         if (first >= own.height()) {
             throw new SetupException(
                     "no input has a block below the fleet's first, which is at height " + own.height());
-        } else if (first + blocks.remaining() < lowest) {
+        } else if (first + blocks.remaining() < end) {
             throw new SetupException("no input has the blocks from %d to %d, which come before the fleet's first"
-                    .formatted(first + blocks.remaining(), lowest - 1));
+                    .formatted(first + blocks.remaining(), end - 1));
         }
-        long served = chain.past() == null ? own.height() : chain.past().firstHeight();
         if (served != lowest && first != Math.min(served, lowest)) {
             // A run of counts or assets cannot be split, and only those inputs know where their starting state ends.
             throw new SetupException(

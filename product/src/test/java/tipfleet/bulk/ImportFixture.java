@@ -35,8 +35,10 @@ abstract class ImportFixture {
 
     static final FleetId FLEET = FleetId.parse("0123456789abcdef");
 
-    final RandomBlocks random = new RandomBlocks(1, 20, 1_000_000);
-    final List<Block> blocks = Stream.iterate(random.block(100, Sample.hash(1), 3), parent -> random.child(parent, 3))
+    static final RandomBlocks random = new RandomBlocks(1, 20, 1_000_000);
+
+    /** Making them takes seconds. */
+    static final List<Block> blocks = Stream.iterate(random.block(100, Sample.hash(1), 3), parent -> random.child(parent, 3))
             .limit(300)
             .toList();
     final FakeObjectStore archive = markedArchive();

@@ -130,8 +130,7 @@ public final class BlockExport {
         }
         Descent descent = descend(last);
         if (whole != null) {
-            forEachFinal(
-                    whole, known.past() == null ? 0 : known.past().firstSequence(), descent.endSequence(), visitor);
+            forEachFinal(whole, firstSequence(), descent.endSequence(), visitor);
         }
         for (Wanted block : descent.above()) {
             visitor.with(block);
@@ -189,11 +188,17 @@ public final class BlockExport {
 
     private @Nullable Settled entry(Hash hash) throws IOException {
         try {
-            return log == null || known.find(hash) != null ? null : log.find(hash);
+            Settled found = log == null || known.find(hash) != null ? null : log.find(hash);
+            // The catalog may have the blocks of an import that has not finished.
+            return found == null || found.sequence() < firstSequence() ? null : found;
         } catch (IOException e) {
             goOnWithoutLog(e);
             return null;
         }
+    }
+
+    private long firstSequence() {
+        return known.past() == null ? 0 : known.past().firstSequence();
     }
 
     private void goOnWithoutLog(IOException reason) {

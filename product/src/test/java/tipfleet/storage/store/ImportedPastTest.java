@@ -4,6 +4,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.bulk.MarksFrame;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -263,11 +264,33 @@ class ImportedPastTest {
 
         assertThatThrownBy(() -> importBlocks(past.subList(41, past.size())))
                 .hasMessageContaining("an earlier import from block 10 did not finish");
+        assertThatThrownBy(() -> importBlocks(past.subList(0, 41))).hasMessageContaining("from 51 to 99");
 
         fleet.past = importBlocks(past);
         fleet.round();
         assertThat(fleet.past).isEqualTo(whole);
         assertThat(refusals(whole)).isZero();
+    }
+
+    @Test
+    void noChainIsExportedUpToABlockOfAnUnfinishedImport() throws IOException {
+        start(6, 1, 2);
+        fleet.past = importBlocks(past.subList(88, 90));
+        importBlocks(past.subList(85, 90));
+
+        BlockExport export = BlockExport.from(null, fleet.archive, ArchiveRecords.newestChain(fleet.archive));
+
+        assertThatThrownBy(() -> export.chain(past.get(86).hash())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void anImportThatDiedBeforeItsMarkCanBeCorrected() throws IOException {
+        start(6, 1, 2);
+        importBlocks(List.of(listingItsParties(past.getLast())));
+
+        Throwable refusal = catchThrowable(() -> importBlocks(List.of(past.getLast())));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNull());
     }
 
     @Test

@@ -1,0 +1,12 @@
+# Three results of an import that stopped between its catalog and its mark
+
+Found by a model that tested imports. An import below a fleet publishes its catalog, waits up to 20 s for the replicas, and then tells the coordinator.
+
+| How it showed | Cause | Fix | Test in `ImportedPastTest` |
+| --- | --- | --- | --- |
+| A repeat with only the older files ended with 0, and a deleted account was back. | The inputs had to reach only the catalog's lowest block, but the marks are in no catalog. | They must reach the lowest block that is served. | `anImportThatDiedBeforeItsMarkMustBeRepeatedWithAllItsBlocks` |
+| `export --chain` of one of its blocks printed nothing, and ended with 0. | The catalog had the block, and the chain began above it. | An export passes over such entries. | `noChainIsExportedUpToABlockOfAnUnfinishedImport` |
+| A corrected import is refused. | The wrong blocks count as published. | **Open.** | `anImportThatDiedBeforeItsMarkCanBeCorrected`, expected to fail |
+
+**Why the third stays.** Catalogs only ever join, a replica that is down keeps the one that it has adopted, and replicas may merge the past's runs with the fleet's own at once. Deleting the catalog would let any of them bring the wrong
+runs back under the corrected hashes, which trades a refusal for wrong answers. A fix needs a past to have an identity in the chain and in each catalog, and no merge across it until a tip has it. Correcting only the marks works.
