@@ -1,6 +1,5 @@
 package tipfleet.bulk;
 
-import tipfleet.storage.blockjson.StateMarks;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 
 /** Consecutive blocks. One thread splits them apart, so that many can parse them. */
 public interface BlockInput extends AutoCloseable {
@@ -21,8 +21,7 @@ public interface BlockInput extends AutoCloseable {
     record Raw(long number, Bytes bytes, boolean binary, StateMarks marks) {
         BlockJson.Exported parse() throws IOException {
             return binary
-                    ? new BlockJson.Exported(
-                            CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), marks, null)
+                    ? new BlockJson.Exported(CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), marks, null)
                     : BlockJson.readExported(new ByteArrayInputStream(bytes.array()));
         }
     }

@@ -1,6 +1,5 @@
 package tipfleet.bulk;
 
-import tipfleet.storage.blockjson.StateMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.InvalidBlockException;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.MalformedBlockException;
+import tipfleet.storage.blockjson.StateMarks;
 
 /** Checks and encodes the inputs' blocks as a feed does, and uploads them. Any thread may use it. */
 final class BlockLoader {
@@ -147,8 +147,7 @@ final class BlockLoader {
             Encoded encoded = jobs.compute(() -> encode(raw));
             ImportJobs.retrying(
                     () -> new ArchivedBlocks(archive).stage(encoded.block(), StagedMark.PLAIN, ImportNotes.TIMEOUT));
-            return new Entry(
-                    encoded.block().info(), raw.number(), rawDigest, encoded.marks());
+            return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.marks());
         }
 
         private Encoded encode(Raw raw) throws IOException {

@@ -96,9 +96,8 @@ public final class FirstImport {
         for (JoinedInputs blocks = blocksFrom(own); blocks.remaining() > 0; ) {
             ownHash = plus(ownHash, blocks.next());
         }
-        ImportedPast past = own.height() == first
-                ? null
-                : ImportedPast.of(states.subList(0, states.size() - 1), own.height());
+        ImportedPast past =
+                own.height() == first ? null : ImportedPast.of(states.subList(0, states.size() - 1), own.height());
         return new Contents(digest, past, own, ownHash);
     }
 
@@ -172,8 +171,7 @@ public final class FirstImport {
         if (whole.past() != null && whole.past().equals(finished.past())) {
             JoinedInputs blocks = bulk.blocks();
             new ArchivedLog(archive, finished)
-                    .forEach(
-                            whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block()));
+                    .forEach(whole.past().firstSequence(), 0, entry -> blocks.requireContent(entry.block()));
         }
         return whole.ownHash().equals(hashWithWindow(finished))
                 && Objects.equals(whole.past(), finished.past())

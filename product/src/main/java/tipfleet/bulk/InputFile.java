@@ -1,7 +1,5 @@
 package tipfleet.bulk;
 
-import tipfleet.storage.blockjson.StateMarks;
-import java.util.Optional;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -13,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.Units;
+import tipfleet.storage.blockjson.StateMarks;
 
 /** A file or pipe of JSON lines, or of binary blocks that each follow their length. Either may be in gzip. Its content tells which. */
 public final class InputFile implements BlockInput {
@@ -125,7 +125,9 @@ public final class InputFile implements BlockInput {
         } else if (start.startsWith(BINARY_BLOCK)) {
             return Form.ONE_BINARY_BLOCK;
         }
-        return start.endsWith(BINARY_BLOCK) || start.endsWith(Integer.toHexString(MarksFrame.MAGIC)) ? Form.FRAMES : Form.LINES;
+        return start.endsWith(BINARY_BLOCK) || start.endsWith(Integer.toHexString(MarksFrame.MAGIC))
+                ? Form.FRAMES
+                : Form.LINES;
     }
 
     /** The next eight bytes, in hex. */

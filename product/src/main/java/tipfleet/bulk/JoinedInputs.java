@@ -14,7 +14,6 @@ import tipfleet.bulk.LoadedInput.Note;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 
 /** The blocks of all inputs, in order of height. It throws at a gap, at a wrong parent, and where inputs overlap and differ. */
@@ -138,7 +137,8 @@ final class JoinedInputs {
                 throw new SetupException("block %d differs between %s and %s"
                         .formatted(height, first.place(height), other.place(height)));
             }
-            copies.add(new StartingStates.Copy(other.at(height).marks(), other.input.firstHeight(), other.place(height)));
+            copies.add(
+                    new StartingStates.Copy(other.at(height).marks(), other.input.firstHeight(), other.place(height)));
         }
         states.take(height, copies);
         if (last != null) {

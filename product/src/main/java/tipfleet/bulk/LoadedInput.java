@@ -1,12 +1,12 @@
 package tipfleet.bulk;
 
-import tipfleet.storage.blockjson.StateMarks;
 import java.util.HexFormat;
 import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.blockjson.StateMarks;
 
 /**
  * An input whose blocks are all in the archive. Notes list them, {@link #BLOCKS_PER_NOTE} at a time, so they take little memory.

@@ -1,6 +1,5 @@
 package tipfleet.bulk;
 
-import tipfleet.storage.blockjson.StateMarks;
 import java.io.IOException;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.BinaryBlock;
+import tipfleet.storage.blockjson.StateMarks;
 
 /** A range of an Ethereum node's chain. Its blocks are numbered by height. */
 public final class NodeInput implements BlockInput {

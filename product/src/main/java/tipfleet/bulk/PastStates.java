@@ -1,9 +1,5 @@
 package tipfleet.bulk;
 
-import tipfleet.runtime.os.SetupException;
-import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.catalog.ArchivedLog;
-import tipfleet.protocol.chain.BlockInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,12 +12,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.runtime.os.Parallel;
+import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.catalog.ArchivedLog;
 
 /**
  * Joins the starting states of an import's inputs with those of the fleet's past. It forgets none and guesses none.
@@ -71,7 +71,9 @@ final class PastStates {
         StartingState ours = at(given, height);
         StartingState theirs = at(joined, height);
         if (!input.equals(published)) {
-            if (ours.lastHeight() >= height || theirs.lastHeight() < height || !canBeStateOf(input, published, theirs)) {
+            if (ours.lastHeight() >= height
+                    || theirs.lastHeight() < height
+                    || !canBeStateOf(input, published, theirs)) {
                 throw JoinedInputs.otherContent(place, height);
             }
             joined.put(theirs.height(), new StartingState(theirs.height(), theirs.stateFrom()));
@@ -129,7 +131,8 @@ final class PastStates {
             for (List<BlockInfo> some : blocks(Math.max(bottom, end - BLOCKS_PER_LOOK), end).reversed().stream()
                     .gather(Gatherers.windowFixed(bulk.jobs.count))
                     .toList()) {
-                for (List<Account> accounts : Parallel.map(some, some.size(), block -> read(block).accounts())) {
+                for (List<Account> accounts :
+                        Parallel.map(some, some.size(), block -> read(block).accounts())) {
                     for (Account account : accounts) {
                         if (settled.add(account.address()) && !account.equals(Account.unknown(account.address()))) {
                             return Optional.of(account.address());
@@ -162,7 +165,8 @@ final class PastStates {
                 && changes.transactions().equals(whole.transactions())
                 && changes.ethereum().equals(whole.ethereum())
                 && changes.accounts().stream()
-                        .allMatch(each -> each.equals(listed.getOrDefault(each.address(), Account.unknown(each.address()))));
+                        .allMatch(each ->
+                                each.equals(listed.getOrDefault(each.address(), Account.unknown(each.address()))));
     }
 
     private Block read(BlockInfo block) throws IOException {

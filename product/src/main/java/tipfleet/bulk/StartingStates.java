@@ -1,10 +1,10 @@
 package tipfleet.bulk;
 
-import tipfleet.runtime.os.SetupException;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.StartingState;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.blockjson.StateMarks;
 
 /** The starting states that an import's inputs mark, as their blocks are read in order. The lowest block has one, marked or not. */
@@ -82,8 +82,7 @@ final class StartingStates {
             throw new SetupException(copy.place()
                     + " has stateFrom without stateBegins; put both on the first block of that starting state");
         }
-        return copy.inputHeight() == height
-                && (height == last().height() || marks.stateFrom() != last().stateFrom());
+        return copy.inputHeight() == height && (height == last().height() || marks.stateFrom() != last().stateFrom());
     }
 
     private void begin(StartingState state, String place) {

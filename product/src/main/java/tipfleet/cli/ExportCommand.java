@@ -1,8 +1,5 @@
 package tipfleet.cli;
 
-import tipfleet.protocol.ledger.Block;
-import tipfleet.bulk.MarksFrame;
-import tipfleet.storage.blockjson.StateMarks;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -19,15 +16,18 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tipfleet.bulk.ExportMarks;
+import tipfleet.bulk.MarksFrame;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ChainFile;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.store.BlockExport;
 
 @Command(

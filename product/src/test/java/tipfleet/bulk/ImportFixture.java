@@ -38,9 +38,11 @@ abstract class ImportFixture {
     static final RandomBlocks random = new RandomBlocks(1, 20, 1_000_000);
 
     /** Making them takes seconds. */
-    static final List<Block> blocks = Stream.iterate(random.block(100, Sample.hash(1), 3), parent -> random.child(parent, 3))
+    static final List<Block> blocks = Stream.iterate(
+                    random.block(100, Sample.hash(1), 3), parent -> random.child(parent, 3))
             .limit(300)
             .toList();
+
     final FakeObjectStore archive = markedArchive();
 
     /** So short that a killed import is soon replaced. */

@@ -1,42 +1,34 @@
 package tipfleet.bulk;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
-import tipfleet.ingest.publish.BranchBody;
-import tipfleet.protocol.chain.StartingState;
-import tipfleet.protocol.chain.ImportedPast;
-import tipfleet.storage.blockjson.StateMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.ALICE;
 import static tipfleet.serving.api.Sample.BOB;
-import static tipfleet.serving.api.Sample.NOBODY;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ImportedPast;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Account;
-import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Transaction;
-import tipfleet.protocol.ledger.Transfer;
 import tipfleet.runtime.os.Parallel;
-import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.store.BlockExport;
-import tipfleet.testing.KnownIssue;
 
 /** A chain with several starting states. */
 class StartingStatesTest extends ImportFixture {
@@ -145,7 +137,8 @@ class StartingStatesTest extends ImportFixture {
 
     private String listing(int index, boolean isState, Account... accounts) throws IOException {
         Block like = blocks.get(index);
-        Block block = new Block(like.height(), like.hash(), like.parent(), 0, List.of(), List.of(accounts), Bytes.EMPTY);
+        Block block =
+                new Block(like.height(), like.hash(), like.parent(), 0, List.of(), List.of(accounts), Bytes.EMPTY);
         return "{\"stateBegins\":" + isState + "," + line(block).substring(1);
     }
 

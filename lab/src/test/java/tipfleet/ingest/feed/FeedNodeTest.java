@@ -75,6 +75,7 @@ import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.catalog.LogPages;
 import tipfleet.testing.KnownIssue;
 
@@ -345,6 +346,15 @@ class FeedNodeTest {
         assertThat(coordinator.chain().successors())
                 .extracting(Registered::height)
                 .containsExactly(100L, 102L, 109L, 116L);
+    }
+
+    @Test
+    void anExportThatBeginsAStateIsNotPostedOnTopOfTheFleetsBlocks() throws Exception {
+        var state = new BlockJson.Exported(blocks.child(first, 1), new StateMarks(true, 0, 0), null);
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            assertThatThrownBy(() -> stream.publishSome(List.of(state))).hasMessageContaining("second starting state");
+        }
     }
 
     @Test

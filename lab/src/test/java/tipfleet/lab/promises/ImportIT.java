@@ -50,7 +50,8 @@ class ImportIT {
         List<Block> blocks = new ArrayList<>(chain(40));
         // So many payments name every account, as a state must.
         Block state = ledger.after(blocks.getLast(), 20);
-        List<String> lines = new ArrayList<>(blocks.stream().map(Block::toString).toList());
+        List<String> lines =
+                new ArrayList<>(blocks.stream().map(Block::toString).toList());
         lines.add(state.json().put("stateBegins", true).toString());
         lines.add(ledger.after(state).toString());
         try (UpFleet fleet = importedFleet(1, Files.write(folder.resolve("blocks"), lines))) {
@@ -166,8 +167,8 @@ class ImportIT {
 
     private UpFleet importedFleet(int replicas, Path... files) throws Exception {
         Path archive = folder.resolve("archive");
-        Launcher.Result result = Launcher.run(
-                Stream.concat(Stream.of("import", "--archive", archive), Stream.of(files)).toArray());
+        Launcher.Result result = Launcher.run(Stream.concat(Stream.of("import", "--archive", archive), Stream.of(files))
+                .toArray());
         assertThat(result.status()).as(result.err()).isZero();
         return new UpFleet(
                 folder.resolve("imported"), "--archive", archive, "--replicas", replicas, "--ledger", "none");

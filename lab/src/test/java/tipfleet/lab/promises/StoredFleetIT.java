@@ -1,6 +1,5 @@
 package tipfleet.lab.promises;
 
-import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.runtime.os.Folders;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The folders, the archive and a backup that an earlier release wrote, with sealed and merged history. */
 @ParameterizedClass

@@ -25,6 +25,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.BackgroundLoop;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockjson.BlockJson;
 
@@ -148,11 +149,25 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** Publishes the first of these blocks, and more in the same request if they are small and only extend the head. Returns how many. */
     public int publishSome(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
+        requireNoSecondState(ready.getFirst());
         int together = publishTogether(ready);
         if (together == 0) {
             publishFirst(ready);
         }
         return Math.max(1, together);
+    }
+
+    /** An export's first block replaces all earlier accounts, which no post can say. */
+    private void requireNoSecondState(BlockJson.Exported next) throws IOException, InterruptedException {
+        List<Hash> known = next.marks().begins()
+                ? client.ledger().blocks().stream().map(BlockHeader::hash).toList()
+                : List.of();
+        if (known.contains(next.block().parent())
+                && !known.contains(next.block().hash())) {
+            throw new SetupException(
+                    "a second starting state begins at block " + next.block().height()
+                            + " and may drop the fleet's accounts, so only `import` can join these chains");
+        }
     }
 
     /** The blocks of a request that is refused are left to go one by one, which finds the one at fault. */

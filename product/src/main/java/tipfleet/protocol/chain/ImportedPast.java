@@ -26,7 +26,8 @@ public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom
 
     /** The blocks from the first of those states on. */
     public static ImportedPast of(List<StartingState> states, long ownFirstHeight) {
-        return new ImportedPast(states.getFirst().height(), ownFirstHeight, states.getFirst().stateFrom(), states);
+        return new ImportedPast(
+                states.getFirst().height(), ownFirstHeight, states.getFirst().stateFrom(), states);
     }
 
     public long firstSequence() {
@@ -40,7 +41,8 @@ public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom
 
     /** Whether it has older blocks than that past, and every state that was marked there. */
     public boolean continues(ImportedPast earlier) {
-        return firstHeight < earlier.firstHeight && earlier.states().stream().allMatch(state -> state.assumed() || knownStates.contains(state));
+        return firstHeight < earlier.firstHeight
+                && earlier.states().stream().allMatch(state -> state.assumed() || knownStates.contains(state));
     }
 
     /** The one that the balances at that imported height rest on. */

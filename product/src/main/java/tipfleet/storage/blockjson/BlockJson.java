@@ -66,7 +66,8 @@ public final class BlockJson {
      *
      * @param head whether a branch ends with it; null if the stream does not say
      */
-    public record Exported(Block block, StateMarks marks, @Nullable Boolean head) {
+    public record Exported(
+            Block block, StateMarks marks, @Nullable Boolean head) {
         public Exported(Block block, long stateFrom, @Nullable Boolean head) {
             this(block, new StateMarks(false, stateFrom, 0), head);
         }

@@ -57,7 +57,8 @@ final class BlockReader {
     static BlockJson.Exported readExported(JsonParser json) {
         BlockReader reader = new BlockReader(json, true);
         Block block = reader.block();
-        return new BlockJson.Exported(block, new StateMarks(reader.stateBegins, reader.stateFrom, reader.statePart), reader.head);
+        return new BlockJson.Exported(
+                block, new StateMarks(reader.stateBegins, reader.stateFrom, reader.statePart), reader.head);
     }
 
     private Block block() {

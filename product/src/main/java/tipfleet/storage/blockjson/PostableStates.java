@@ -51,7 +51,11 @@ final class PostableStates {
         Set<Address> known = accounts;
         if (known == null
                 || state.stateFrom() > block.height()
-                || block.accounts().stream().map(Account::address).filter(known::contains).count() < known.size()) {
+                || block.accounts().stream()
+                                .map(Account::address)
+                                .filter(known::contains)
+                                .count()
+                        < known.size()) {
             throw new MalformedBlockException(
                     FieldPath.ROOT,
                     "a second starting state begins at block " + block.height()

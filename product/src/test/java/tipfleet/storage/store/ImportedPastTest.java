@@ -1,11 +1,8 @@
 package tipfleet.storage.store;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.storage.blockjson.StateMarks;
-import tipfleet.bulk.MarksFrame;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,9 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.bulk.BulkImport;
 import tipfleet.bulk.ImportShare;
 import tipfleet.bulk.InputFile;
+import tipfleet.bulk.MarksFrame;
 import tipfleet.bulk.PastImport;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.node.FirstRecord;
@@ -39,7 +38,6 @@ import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
-import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -53,6 +51,7 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.Eviction;
 import tipfleet.storage.index.Indexes;
@@ -224,7 +223,8 @@ class ImportedPastTest {
         List<Amount> found = new ArrayList<>();
         try (Snapshot snapshot =
                 fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash(), fleet.past)) {
-            Stores.waiting(() -> found.add(snapshot.account(Sample.NOBODY, 98).balance())).run();
+            Stores.waiting(() -> found.add(snapshot.account(Sample.NOBODY, 98).balance()))
+                    .run();
         }
         return found.getFirst();
     }
