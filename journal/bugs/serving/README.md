@@ -89,3 +89,4 @@
 - [A request could wait for proofs of the tip past its deadline](proof-outlasts-the-deadline.md)
 - [One refusal of a shared turn became a call for every client](streams-multiply-an-overload.md)
 - [HAProxy hid a lost ledger, and nginx refused Etherscan's requests in the wrong form](balancers-hide-refusals.md)
+- [The example of the deposit recipe left out two of its steps](deposit-example-skips-steps.md)

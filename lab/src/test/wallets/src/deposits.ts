@@ -2,7 +2,7 @@
 // Usage: deposits.js URL ADDRESSES_FILE BOOKS_FILE. The second stands in for a database, and is replaced whole at each step.
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { EventSource } from "eventsource";
+import { EventSource, type FetchLike } from "eventsource";
 import createClient from "openapi-fetch";
 import type { components, paths } from "./api.generated.js";
 
@@ -61,6 +61,9 @@ async function handle(books: Books, event: string, text: string): Promise<Books>
       creditedTo: Math.max(books.creditedTo, height),
     });
   }
+  if (event === "unavailable" && (JSON.parse(text) as { error: { code: string } }).error.code !== "ledger_lost") {
+    throw new Error(text);
+  }
   const ancestor = event === "fork" ? (JSON.parse(text) as Schemas["ForkAnswer"]).data.commonAncestor : null;
   if (ancestor === null || ancestor.height < books.creditedTo) {
     console.error(`someone must look at this: ${event} ${text}`);
@@ -75,14 +78,33 @@ async function handle(books: Books, event: string, text: string): Promise<Books>
   });
 }
 
+/** A stream sends something each second, so this ends one that has been silent for three. */
+const fetchUntilSilent: FetchLike = async (target, init) => {
+  const silence = new AbortController();
+  const timer = setTimeout(() => {
+    silence.abort(new Error("the stream is silent"));
+  }, 3000);
+  const signal = AbortSignal.any([init.signal as AbortSignal, silence.signal]);
+  const response = await fetch(target, { ...init, signal });
+  const watchedBody = new TransformStream({
+    transform(chunk, out) {
+      timer.refresh();
+      out.enqueue(chunk);
+    },
+  });
+  return new Response(response.body?.pipeThrough(watchedBody), response);
+};
+
 /** Handles one stream's events in order, until anything fails. */
 async function follow(): Promise<void> {
   let books = Promise.resolve(await load());
   const { height, hash } = (await books).checkpoint;
-  const stream = new EventSource(`${url}/v1/stream?blocks=all&after=${String(height)}:${hash}`);
+  const stream = new EventSource(`${url}/v1/stream?blocks=all&after=${String(height)}:${hash}`, {
+    fetch: fetchUntilSilent,
+  });
   await new Promise((failed) => {
     stream.onerror = failed;
-    for (const event of ["block", "fork", "finalized", "lost"]) {
+    for (const event of ["block", "fork", "finalized", "lost", "unavailable"]) {
       stream.addEventListener(event, (message) => {
         books = books.then((before) => handle(before, event, message.data as string));
         books.catch(failed);

@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -110,6 +112,34 @@ class ClientsIT {
                             .isEqualTo(expected));
             assertThat(expected).hasSizeGreaterThan(50).doesNotHaveDuplicates();
             assertThat(Http.JSON.readTree(books).get("undone").intValue()).isPositive();
+        }
+    }
+
+    @Test
+    void aWatcherLeavesASilentStreamAndStopsAtALostLedger() throws Exception {
+        Path addresses = Files.writeString(folder.resolve("addresses"), EXCHANGE + "\n");
+        Path books = Files.writeString(
+                folder.resolve("begun.json"),
+                "{\"checkpoint\": {\"height\": %d, \"hash\": \"%s\"}}".formatted(tip.height(), tip.hash()));
+        Iterator<String> streams = List.of(
+                        ": and then silence\n\n",
+                        "event: unavailable\ndata: {\"error\":{\"code\":\"no_replica\"}}\n\n",
+                        "event: unavailable\ndata: {\"error\":{\"code\":\"ledger_lost\"}}\n\n")
+                .iterator();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getResponseHeaders().add("Content-Type", "text/event-stream");
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(streams.next().getBytes(StandardCharsets.UTF_8));
+                    exchange.getResponseBody().flush();
+                });
+        server.start();
+        try (Child watcher =
+                node("deposits.js", "http://127.0.0.1:" + server.getAddress().getPort(), addresses, books)) {
+            watcher.awaitExit(1);
+            assertThat(watcher.output()).containsPattern("someone must look at this.*ledger_lost");
+        } finally {
+            server.stop(0);
         }
     }
 
