@@ -24,4 +24,4 @@ A rewind writes nothing to the archive. `Catalog.upTo` is a pure function of a c
 
 ## Not done
 
-An operator's rewind of over 1,024 blocks can meet the run of all counts, and filling that in reads every block. Counts are refused meanwhile. No rewind has been timed on an aged archive.
+An operator's rewind of over 1,024 blocks could meet the run of all counts; that is [since mended](bugs/history/counts-after-a-deep-rewind.md). No rewind has been timed on an aged archive.

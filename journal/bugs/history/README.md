@@ -54,6 +54,7 @@
 - [A replica never mended its file of an imported block](imported-block-never-mended.md)
 - [After a rewind into a segment that only a dead replica had sealed, sealing stood still](sealing-stalls-after-rewind.md)
 - [A replica that was down during a second rewind kept refusing counts](old-folder-refuses-counts.md)
+- [After a rewind of over 1,000 blocks, counts were refused until every block had been read](counts-after-a-deep-rewind.md)
 - [A peer that had not heard of a rewind could give the dead branch's entries](peer-gives-dead-branchs-log.md)
 - [Replicas kept reading a history host's damaged block, and the host was never told](damaged-host-is-asked-again.md)
 - [A page of history stayed refused after its block had been repaired](repaired-block-stays-refused.md)

@@ -4,8 +4,10 @@ Found by a model that tested rewinds. The replica held runs of counts for 11 to 
 
 **Cause.** The first rewind ended a segment at its base. The second dropped a merged run that the replica had never seen, and that was cut again at other heights. A replica deleted a run only when one other covered it.
 
-**Fix.** It also deletes a run that cannot be split and that straddles a sealed one. Merges were never at risk, since they take inputs that have each height exactly once.
+**A fix that failed.** The replica also deleted a run that straddles a sealed one. But it did so only as it adopted a catalog, and only if it knew the roster by then. A returning replica often has the catalog first,
+so the bug still showed in three runs of five on real processes. The test had always given the roster first.
 
-Ending the backfill's pieces at rewinds' bases was rejected: replicas of two releases would then cut different pieces.
+**Fix.** From feature level 2, counts are cut again at the heights where their segments ended, and [merges nest](counts-after-a-deep-rewind.md), so old and new runs agree. The deletion remains for level 1,
+where 0.7.0's replicas cut too, and for rewinds that the chain has forgotten. It now runs as soon as the roster is known, for every kind of replaced run.
 
-**Test.** `StoreRewindTest.aFolderFromBetweenTwoRewindsDropsCountsThatWereCutAgainAtOtherHeights`.
+**Tests.** In `StoreRewindTest`, `aFolderFromBetweenTwoRewindsAgreesWithTheCountsThatWereCutAgain` and `countsThatLevelOneCutAgainAtOtherHeightsGoThoughTheRosterComesAfterTheCatalog`.

@@ -85,6 +85,9 @@ final class AgedCatalog {
 
     /** An index with no base has one run of its highest level, which each merge of that level extends. */
     private List<SizedRun> runs(Index kind, long heights) {
+        if (kind.equals(Indexes.TOTALS)) {
+            return totals(heights);
+        }
         List<SizedRun> runs = new ArrayList<>();
         long first = FIRST_HEIGHT;
         int highest = switch (kind.mergeRule()) {
@@ -104,6 +107,19 @@ final class AgedCatalog {
             for (; first + length(level) <= FIRST_HEIGHT + heights; first += length(level)) {
                 runs.add(run(kind, first, length(level), level));
             }
+        }
+        return runs;
+    }
+
+    /** None is longer than the chain above it. The planner merges the newest. */
+    private List<SizedRun> totals(long heights) {
+        List<SizedRun> runs = new ArrayList<>();
+        for (long left = heights; left > 0; ) {
+            long widest = Long.highestOneBit(left / length(0) / 2) * length(0);
+            boolean merged = widest >= length(2);
+            long length = merged ? widest : length(0);
+            runs.add(run(Indexes.TOTALS, FIRST_HEIGHT + heights - left, length, merged ? MergePlanner.PERIOD_LEVEL : 0));
+            left -= length;
         }
         return runs;
     }

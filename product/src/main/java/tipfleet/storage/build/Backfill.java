@@ -1,5 +1,8 @@
 package tipfleet.storage.build;
 
+import tipfleet.storage.catalog.FleetStanding;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,6 +60,7 @@ public final class Backfill {
     private final SealedBlocks blocks;
     private final ArchivedRuns archived;
     private final ArchivedCatalogs catalogs;
+    private final FleetStanding standing;
     private final PartFiles files;
     private final HistoryTiming timing;
     private final HistoryPressure pressure;
@@ -72,6 +76,7 @@ public final class Backfill {
             SealedBlocks blocks,
             ArchivedRuns archived,
             ArchivedCatalogs catalogs,
+            FleetStanding standing,
             PartFiles files,
             HistoryTiming timing,
             HistoryPressure pressure) {
@@ -79,6 +84,7 @@ public final class Backfill {
         this.blocks = blocks;
         this.archived = archived;
         this.catalogs = catalogs;
+        this.standing = standing;
         this.files = files;
         this.timing = timing;
         this.pressure = pressure;
@@ -141,9 +147,10 @@ public final class Backfill {
         List<Settled> entries = new ArrayList<>();
         // Each rewind's pieces get names of their own, since a collector may still be deleting the last one's.
         long sequence = (long) catalogs.branch() << Integer.SIZE;
+        long last = Math.min(gap.last(), nextRewindBase(first));
         do {
             entries.add(new Settled(sequence++, blocks.at(first + entries.size()), false));
-        } while (entries.size() <= gap.last() - first && policy.firstSegment(entries) == null);
+        } while (entries.size() <= last - first && policy.firstSegment(entries) == null);
         Segment segment = new Segment(entries);
         int level = entries.size() > gap.last() - first ? MergePlanner.PERIOD_LEVEL + 1 : 0;
         return new Piece(
@@ -151,6 +158,19 @@ public final class Backfill {
                 cutting.cut(segment, shards, duties.isShared(), true).stream()
                         .map(each -> new SizedRun(each.run(), level, each.bytes()))
                         .toList());
+    }
+
+    /**
+     * A piece ends where its segment did, so that it agrees with the runs of a replica that was away. Release 0.7.0 ends none at a rewind's base,
+     * and all replicas must cut alike.
+     */
+    private long nextRewindBase(long from) {
+        Chain chain = standing.chain();
+        return chain.rewinds().stream()
+                .mapToLong(rewind -> rewind.base().block().height())
+                .filter(height -> height >= from && chain.level() >= FeatureLevel.TWO)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private @Nullable Piece due(Duties duties) {

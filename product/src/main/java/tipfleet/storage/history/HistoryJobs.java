@@ -65,6 +65,7 @@ public final class HistoryJobs {
     private final ParityBackfill parity;
     private final LogUploader pages;
     private final CatalogUpgrade upgrade;
+    private Catalog droppedFor = Catalog.EMPTY;
     private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
 
     public HistoryJobs(
@@ -89,7 +90,7 @@ public final class HistoryJobs {
         merger = new RunMerger(
                 policy, local, archived, catalogs, files, standing, timing, history.adopted, budget, history.pressure);
         refiller = new Refiller(local, files, retention, budget, timing, merger, refillPace, history.pressure);
-        backfill = new Backfill(policy, sealed, archived, catalogs, files, timing, history.pressure);
+        backfill = new Backfill(policy, sealed, archived, catalogs, standing, files, timing, history.pressure);
         PartRebuilder rebuilder =
                 new PartRebuilder(policy, sealed, () -> new ArchivedLog(archive, standing.chain()), files, timing);
         partRepairs = new PartRepairs(archive, archived, catalogs, timing);
@@ -206,12 +207,14 @@ public final class HistoryJobs {
         return duties().areKnown() && (history.catalogs.hasLooked() || catalog().top() == null);
     }
 
-    /** Deletes what a new catalog has made needless. */
+    /** Deletes what the adopted catalog has made needless, unless that is done. It has to wait for the roster, which may come after the catalog. */
     public void dropReplaced() throws IOException {
-        if (duties().areKnown()) {
+        Catalog adopted = catalog();
+        if (duties().areKnown() && !adopted.equals(droppedFor)) {
             for (Index kind : indexes.known()) {
                 retention.dropReplaced(kind);
             }
+            droppedFor = adopted;
         }
     }
 

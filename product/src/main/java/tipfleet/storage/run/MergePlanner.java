@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.index.Index;
@@ -16,7 +15,7 @@ import tipfleet.storage.index.MergeRule;
  *
  * <p>Runs of one level merge into one of the next. A run of the last level but one is a <i>period</i>. A <i>fold</i> merges an index's
  * base with the periods that wait above it. It replaces the old base, but not the periods, which then merge into the last level
- * without the transactions that the base has taken over.
+ * without the transactions that the base has taken over. Counts have their own rule, in {@link TotalsMerges}.
  *
  * @param shared whether the fleet shares out its history
  * @param byContent as for {@link RunPolicy#cut}
@@ -48,6 +47,9 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
                 plan(kind, inputs(mergeable(catalog, kind, level), kind, level, catalog), level + 1)
                         .ifPresent(merges::add);
             }
+        }
+        for (TotalsMerges.Group group : new TotalsMerges(policy, catalog).due()) {
+            plan(Indexes.TOTALS, group.runs(), group.level()).ifPresent(merges::add);
         }
         // A fold of hashes takes hours, and frees next to no room.
         for (Index kind : policy.indexes().known().stream()
@@ -151,14 +153,15 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
 
     /** The oldest runs of that level that follow each other. A merge across a gap would claim heights that it has nothing of. */
     private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level, Catalog catalog) {
-        Set<Long> seams = kind.mergeRule() == MergeRule.REDUCED ? catalog.seams() : Set.of();
+        if (kind.equals(Indexes.TOTALS)) {
+            return List.of();
+        }
         int gapless = 0;
         int alike = 0;
         for (int end = 1; end <= runs.size(); end++) {
             SizedRun last = runs.get(end - 1);
             boolean follows = end > 1
-                    && runs.get(end - 2).run().last() + 1 == last.run().first()
-                    && !seams.contains(last.run().first());
+                    && runs.get(end - 2).run().last() + 1 == last.run().first();
             gapless = follows ? gapless + 1 : 1;
             alike = last.level() == level ? Math.min(alike + 1, gapless) : 0;
             if (alike == inputCount(kind)) {

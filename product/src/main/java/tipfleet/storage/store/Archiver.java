@@ -75,6 +75,7 @@ final class Archiver {
     }
 
     TaskStep step() throws IOException {
+        jobs.dropReplaced();
         Window window = settler.keeper().window();
         // On a full disk, parts that others have sealed are not worth cutting, and their blocks should go at once.
         boolean full = budget.isFull();

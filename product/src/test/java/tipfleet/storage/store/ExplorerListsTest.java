@@ -63,7 +63,7 @@ class ExplorerListsTest {
         for (Index kind : List.of(Indexes.EVENTS, Indexes.ASSETS, Indexes.TOTALS)) {
             assertThat(catalog().runs(kind).getFirst().run().last())
                     .as(kind + " is merged")
-                    .isGreaterThan(50);
+                    .isGreaterThan(kind.equals(Indexes.TOTALS) ? 25 : 50);
         }
         assertThat(catalog().runs(Indexes.EVENTS.base())).isNotEmpty();
         assertAllLists();

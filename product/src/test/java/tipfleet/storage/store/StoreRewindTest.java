@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.duty.Duties;
+import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,7 +32,6 @@ import tipfleet.storage.run.Gap;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
-import tipfleet.testing.KnownIssue;
 
 /** Stores that go back below their sealed height. {@link HistorySimulation} does the same under faults. */
 class StoreRewindTest {
@@ -226,19 +227,44 @@ class StoreRewindTest {
     }
 
     @Test
-    void aFolderFromBetweenTwoRewindsDropsCountsThatWereCutAgainAtOtherHeights() throws IOException {
-        start(2, new RunPolicy(3, 0, 8, 48 << 10, 7, 3), 4);
-        fleet.rewindTo(0);
-        fleet.grow(12);
-        fleet.stop(ID);
-        fleet.grow(14);
-        fleet.rewindTo(15);
-        fleet.grow(4);
-
-        fleet.start(ID);
+    void aFolderFromBetweenTwoRewindsAgreesWithTheCountsThatWereCutAgain() throws IOException {
+        List<SizedRun> before = missSecondRewind(FeatureLevel.SUPPORTED).runs(Indexes.TOTALS);
         fleet.grow(3);
 
+        assertThat(fleet.catalog().runs(Indexes.TOTALS))
+                .noneMatch(now -> before.stream().anyMatch(old -> old.run().straddles(now.run())));
         assertRight();
+    }
+
+    @Test
+    void countsThatLevelOneCutAgainAtOtherHeightsGoThoughTheRosterComesAfterTheCatalog() throws IOException {
+        missSecondRewind(FeatureLevel.ONE);
+        fleet.stores.get(ID).assign(Duties.UNKNOWN);
+        fleet.rest();
+        assertThat(fleet.stores.get(ID).usage().sealedHeight())
+                .isEqualTo(fleet.catalog().topHeight());
+        fleet.join(ID, fleet.stores.get(ID));
+        fleet.rest();
+
+        assertRight();
+    }
+
+    /** Returns the catalog that the replica had when it stopped. */
+    private Catalog missSecondRewind(int level) throws IOException {
+        fleet = new StoreFleet(folder, 1, 2, 1 << 30, new RunPolicy(3, 0, 8, 48 << 10, 7, 3));
+        fleet.found(1);
+        fleet.raiseLevel(level);
+        fleet.grow(4);
+        fleet.rewindTo(0);
+        fleet.grow(12);
+        Catalog before = fleet.catalog();
+        fleet.stop(ID);
+        fleet.grow(17);
+        fleet.rewindTo(15);
+        fleet.grow(4);
+        fleet.rest();
+        fleet.start(ID);
+        return before;
     }
 
     @Test
@@ -250,8 +276,7 @@ class StoreRewindTest {
         fleet.stuck.add(ID);
         fleet.grow(1);
 
-        KnownIssue.shows(() ->
-                assertThat(fleet.stores.get(ID).upkeep().unindexedBlocks()).isLessThanOrEqualTo(13));
+        assertThat(fleet.stores.get(ID).upkeep().unindexedBlocks()).isLessThanOrEqualTo(13);
     }
 
     private void start(int replicas, RunPolicy policy, int blocks) throws IOException {
