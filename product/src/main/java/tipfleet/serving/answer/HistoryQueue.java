@@ -1,5 +1,7 @@
 package tipfleet.serving.answer;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
@@ -29,10 +31,18 @@ final class HistoryQueue {
 
     private static final long EXPIRY_MILLIS = 25;
 
+    /** A client with fewer calls under way is modest. */
+    private static final int FEW_CALLS = 8;
+
     private final EventLoop loop;
     private final HistoryLimit limit;
     private final CallQueue<Queued> queue = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
+    private final Map<InetAddress, Integer> runningOf = new HashMap<>();
     private int running;
+
+    /** The running calls beyond each client's first few. */
+    private int hoarded;
+
     private boolean expiryDue;
 
     HistoryQueue(EventLoop loop, HistoryLimit limit) {
@@ -40,14 +50,21 @@ final class HistoryQueue {
         this.limit = limit;
     }
 
-    /** Whether that call may ask owners and the archive. */
-    boolean admits(Recipient recipient) {
-        return recipient instanceof Counted || (queue.isEmpty() && running < limit.calls());
+    /**
+     * Whether that call may ask owners and the archive. Long pages may hold every place for a second, so a modest client borrows one of
+     * those that others hoard. The hoarder's next call then waits for it.
+     */
+    boolean admits(Call call, Recipient recipient) {
+        return recipient instanceof Counted
+                || (queue.isEmpty() && running < limit.calls())
+                || (hoarded > 0
+                        && running < limit.calls() + hoarded
+                        && runningOf.getOrDefault(call.client(), 0) < FEW_CALLS);
     }
 
     /** The recipient of an admitted call, which then counts from its first wait elsewhere. It must be given an outcome. */
-    Recipient counted(Recipient recipient) {
-        return recipient instanceof Counted ? recipient : new Counted(recipient);
+    Recipient counted(Call call, Recipient recipient) {
+        return recipient instanceof Counted ? recipient : new Counted(call.client(), recipient);
     }
 
     /** Starts the call in its turn, or refuses it. It takes over a pin, and keeps that until {@code start} has returned. */
@@ -71,7 +88,7 @@ final class HistoryQueue {
             Queued next = queue.next();
             try (Admitted _ = next.pin()) {
                 if (next.recipient().isWaiting()) {
-                    Counted counted = new Counted(next.recipient());
+                    Counted counted = new Counted(next.client(), next.recipient());
                     counted.waitsElsewhere();
                     next.start().accept(counted);
                 }
@@ -114,12 +131,14 @@ final class HistoryQueue {
     }
 
     private final class Counted implements Recipient {
+        private final InetAddress client;
         private final Recipient recipient;
         private boolean entered;
         private boolean left;
         private long sinceNanos;
 
-        Counted(Recipient recipient) {
+        Counted(InetAddress client, Recipient recipient) {
+            this.client = client;
             this.recipient = recipient;
         }
 
@@ -134,6 +153,7 @@ final class HistoryQueue {
                 entered = true;
                 sinceNanos = System.nanoTime();
                 running++;
+                hoarded += runningOf.merge(client, 1, Integer::sum) > FEW_CALLS ? 1 : 0;
                 recipient.waitsElsewhere();
             }
         }
@@ -162,6 +182,8 @@ final class HistoryQueue {
             left = true;
             if (counted) {
                 running--;
+                hoarded -= runningOf.merge(client, -1, Integer::sum) >= FEW_CALLS ? 1 : 0;
+                runningOf.remove(client, 0);
                 long nowNanos = System.nanoTime();
                 limit.finished(nowNanos - sinceNanos, nowNanos);
                 if (!queue.isEmpty()) {

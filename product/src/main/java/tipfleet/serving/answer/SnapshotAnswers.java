@@ -101,19 +101,19 @@ final class SnapshotAnswers {
         CallOutcome outcome;
         try {
             meter.readBytes = 0;
-            outcome = oldHistory.admits(recipient)
+            outcome = oldHistory.admits(call, recipient)
                     ? read(call, admitted)
                     : SlowReads.onlyHere(() -> read(call, admitted));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
-            if (!oldHistory.admits(recipient)) {
+            if (!oldHistory.admits(call, recipient)) {
                 awaitTurn(call, admitted, recipient, deadlineNanos);
             } else if (arrival != null && arrivalsLeft > 0) {
                 retryAfter(
                         arrival,
                         call,
                         pinned(admitted),
-                        oldHistory.counted(recipient),
+                        oldHistory.counted(call, recipient),
                         deadlineNanos,
                         arrivalsLeft - 1);
             } else {
@@ -203,14 +203,14 @@ final class SnapshotAnswers {
     }
 
     private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
-        boolean mayAsk = oldHistory.admits(recipient);
+        boolean mayAsk = oldHistory.admits(call, recipient);
         Runnable awaitTurn = mayAsk ? null : () -> awaitTurn(call, admitted, recipient, deadlineNanos);
         OffloadedCall job = new OffloadedCall(
                 source,
                 loop,
                 call,
                 pinned(admitted),
-                mayAsk ? oldHistory.counted(recipient) : recipient,
+                mayAsk ? oldHistory.counted(call, recipient) : recipient,
                 deadlineNanos,
                 awaitTurn,
                 (ended, answer) -> {

@@ -108,10 +108,24 @@ class HistoryQueueTest {
         assertThat(ask(OLD, farOffNanos).waits).isFalse();
     }
 
+    @Test
+    void aModestClientWaitsForNoneOfThePlacesThatAnotherHoards() {
+        ask(OLD, farOffNanos);
+        for (int call = 0; call < 20; call++) {
+            ask(OLD, farOffNanos, InetAddress.ofLiteral("192.0.2.1"));
+        }
+
+        assertThat(searches).hasValue(limit.calls() + 8);
+    }
+
     private Caller ask(String target, long arrivedNanos) {
+        return ask(target, arrivedNanos, InetAddress.getLoopbackAddress());
+    }
+
+    private Caller ask(String target, long arrivedNanos, InetAddress client) {
         var route = (Route.Gated) Router.route(HttpMethod.GET, target);
         var call = new Call(
-                route, target, "", Bytes.EMPTY, InetAddress.getLoopbackAddress(), CallDeadline.since(arrivedNanos));
+                route, target, "", Bytes.EMPTY, client, CallDeadline.since(arrivedNanos));
         var caller = new Caller();
         loop.submit(() -> {
                     try (var pin = replica.gate.pin()) {
