@@ -27,6 +27,7 @@
 - [Some forks were published in several steps, so a payment on both branches went missing](fork-in-start-state.md)
 - [A gateway that reached two nodes of three refused everything](gateway-beside-cut-follower.md)
 - [A follower that saw only a stuck node took its dead branch for a fork](lone-stuck-node-undoes-fork.md)
+- [A fork from before the follower's start was followed only at its next block](fork-before-the-start.md)
 - [After a node had hung, the tip stood for up to as long again](long-wait-after-hang.md)
 - [One transaction with very many logs stops the follower](many-logs-stop-follower.md)
 - [With a slightly slow node, a follower that fell 16 blocks behind never caught up](never-catches-up.md)

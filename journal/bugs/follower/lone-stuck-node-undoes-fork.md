@@ -28,7 +28,7 @@ and then lost its peers, while the ledger stayed on H. The second node may hold 
 
 The third is what a follower does after a start, when it has not seen the node move. Once the balancer turns back, answers say `Ledger-Lost` until the next block. Nodes under URLs of their own are not affected.
 
-`BranchChoiceTest.aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork`, which is expected to fail.
+`BranchChoiceTest.aBalancerThatTurnsToAStuckNodeWithANewerDeadBlockIsBelievedUntilItTurnsBack` shows it.
 
 **Since 0.7.0** a lost ledger makes the fleet refuse, so [doubt raises only `publisher_stalled`](../../choice-of-branch.md). The balancer is a stated limit, and the tip now returns when it turns back.
 

@@ -1,5 +1,7 @@
 package tipfleet.ingest.follow;
 
+import tools.jackson.databind.JsonNode;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
@@ -35,6 +37,29 @@ class FollowerWaitingForkIT extends FollowerFixture {
         proxy.script = anvil::answer;
         anvil.mine();
         await().atMost(Child.PATIENCE).until(() -> !alarms().contains("waiting to see which"));
+    }
+
+    /** Anvil forgets a block that it has left, where geth keeps it. */
+    @Test
+    void aForkFromBeforeTheStartIsFollowedWithNoFurtherBlockIfTheNodeStillStoresTheOldHead() throws Exception {
+        anvil.mine(2, random);
+        Child first = follow();
+        answers().awaitTip();
+        first.close();
+        String left = anvil.headHash();
+        JsonNode kept = anvil.answer("eth_getBlockByHash", JSON.valueToTree(List.of(left, false)));
+        anvil.answer("anvil_rollback", JSON.valueToTree(List.of(1)));
+        long later = Long.decode(kept.get("timestamp").stringValue()) + 1;
+        anvil.answer("evm_setNextBlockTimestamp", JSON.valueToTree(List.of(later)));
+        anvil.mine();
+
+        proxy.script = Anvil.callingItselfGeth((method, params) ->
+                method.equals("eth_getBlockByHash") && params.get(0).stringValue().equals(left)
+                        ? kept
+                        : anvil.answer(method, params));
+        follow();
+
+        answers().awaitTip();
     }
 
     @Test

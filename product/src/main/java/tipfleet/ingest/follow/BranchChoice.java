@@ -156,6 +156,7 @@ final class BranchChoice {
         private @Nullable Sighting first;
 
         private boolean movedSinceHead;
+        private @Nullable Hash leftBlock;
         private @Nullable Long wonAtNanos;
         private @Nullable Long followedAtNanos;
 
@@ -191,6 +192,20 @@ final class BranchChoice {
             }
         }
 
+        /** Whether it was seen on that head, or to move since. Otherwise {@link #hasLeft} would be news. */
+        boolean wasSeenToLeave(BlockHeader head) {
+            synchronized (BranchChoice.this) {
+                return movedSinceHead || had.contains(head.hash()) || head.hash().equals(leftBlock);
+            }
+        }
+
+        /** It stores the block beside its own branch. So it has chosen that branch, and was not merely stuck before the block came. */
+        void hasLeft(Hash block) {
+            synchronized (BranchChoice.this) {
+                leftBlock = block;
+            }
+        }
+
         /** The sending of its deep branch has come a piece further. */
         void isBeingFollowed(long nowNanos) {
             synchronized (BranchChoice.this) {
@@ -200,6 +215,7 @@ final class BranchChoice {
 
         private void headMoved(BlockHeader head, boolean returned) {
             first = null;
+            leftBlock = null;
             followedAtNanos = null;
             wonAtNanos = null;
             if (returned) {
@@ -215,11 +231,10 @@ final class BranchChoice {
         private boolean isAlive(Sighting since, Sighting now) {
             BlockHeader head = now.fleetHead();
             BlockHeader rival = now.nodeHead();
-            boolean seenToMove = movedSinceHead || had.contains(head.hash());
             boolean forward =
                     rival.time() > head.time() || (now.stance() == Stance.RETURNED && rival.height() >= head.height());
             return now.peerless()
-                    || (seenToMove && forward)
+                    || (wasSeenToLeave(head) && forward)
                     || rival.height() > since.nodeHead().height();
         }
 

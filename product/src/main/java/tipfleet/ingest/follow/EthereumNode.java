@@ -78,6 +78,19 @@ final class EthereumNode implements FleetTree.Headers {
         return CheckedBlock.summary(block(hash));
     }
 
+    /** Whether the node that has that head can also give the other block. One batch asks both, since a URL may lead to several nodes. */
+    boolean storesBeside(BlockHeader head, BlockHeader other) throws InterruptedException {
+        try {
+            List<JsonNode> blocks = client.batch(
+                    List.of(POLL.getLast(), RpcCall.of("eth_getBlockByHash", other.hash().toString(), false)));
+            requireBlock(head.hash(), blocks.get(0));
+            requireBlock(other.hash(), blocks.get(1));
+            return true;
+        } catch (NodeException cannotTell) {
+            return false;
+        }
+    }
+
     boolean isAnvil() throws InterruptedException {
         try {
             return client.call("web3_clientVersion").stringValue("").startsWith("anvil/");

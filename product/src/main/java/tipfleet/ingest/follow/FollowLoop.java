@@ -224,7 +224,11 @@ final class FollowLoop implements Runnable {
             throw new SetupException(
                     client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
         }
-        sightings.saw(new Sighting(head, nodeHead, tree.stance(nodeHead, gap), peerless, System.nanoTime()));
+        Stance stance = tree.stance(nodeHead, gap);
+        sightings.saw(new Sighting(head, nodeHead, stance, peerless, System.nanoTime()));
+        if (stance == Stance.ELSEWHERE && !peerless && !sightings.wasSeenToLeave(head) && node.storesBeside(nodeHead, head)) {
+            sightings.hasLeft(head.hash());
+        }
         return gap;
     }
 

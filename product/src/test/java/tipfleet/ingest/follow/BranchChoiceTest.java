@@ -17,7 +17,6 @@ import tipfleet.ingest.follow.BranchVerdict.Wait;
 import tipfleet.ingest.follow.Sighting.Stance;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.testing.KnownIssue;
 
 /** The fleet's head is 16 on branch b, and a block comes every 12 s. The blocks of branch a are newer, unless said otherwise. */
 class BranchChoiceTest {
@@ -276,19 +275,12 @@ class BranchChoiceTest {
     }
 
     @Test
-    void aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
-        standsOn(node, HEAD, 0);
-        mayReplaceWith(block('a', 16), 1);
-
-        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 2)).isFalse());
-    }
-
-    @Test
-    void afterARestartAForkThatDoesNotGrowIsFollowed() {
+    void afterARestartAForkThatDoesNotGrowIsFollowedIfTheNodeStillStoresTheHead() {
         assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
-        assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
+        node.hasLeft(HEAD.hash());
 
-        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 11), 136)).isTrue());
+        assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
+        assertThat(mayReplaceWith(block('a', 11), 136)).isTrue();
     }
 
     @Test
