@@ -11,6 +11,12 @@ public interface RpcHandler {
     String SMALL_VALUES = "values";
 
     /**
+     * Begins the position of a batch in which some calls for blocks need only their names. A number in hex follows, with a bit for each call.
+     * Release 0.7.0 ignores it, and gives the whole blocks.
+     */
+    String NAMES_ONLY = "names ";
+
+    /**
      * Answers one request or batch from one tip. Called on a bounded pool, never on an event loop. The caller owns
      * the pin, and turns a {@link tipfleet.storage.store.DamagedDataException} into a refusal.
      */

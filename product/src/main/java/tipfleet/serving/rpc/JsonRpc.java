@@ -1,5 +1,10 @@
 package tipfleet.serving.rpc;
 
+import java.util.stream.IntStream;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
+import java.math.BigInteger;
 import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
 import java.util.List;
@@ -41,7 +46,7 @@ public final class JsonRpc implements RpcHandler {
         ChainView chain = part == null ? admitted.newView() : admitted.newView().resumedAt(part.block());
         BlockScan scan = new BlockScan(chain, replies.results, !position.isEmpty() && !request.batch(), part);
         try {
-            Reply reply = answer(request, parsed == null ? Methods::parse : _ -> parsed.query, chain, scan, replies);
+            Reply reply = answer(request, parsed == null ? parser(request, position) : _ -> parsed.query, chain, scan, replies);
             return part != null && replies.hasFailure() ? UNFINISHED : reply;
         } catch (ResultPart.Ended ended) {
             return new Reply(
@@ -60,13 +65,26 @@ public final class JsonRpc implements RpcHandler {
         }
     }
 
+    private static Function<Call, RpcQuery<?>> parser(Request request, String position) {
+        if (!position.startsWith(NAMES_ONLY)) {
+            return Methods::parse;
+        }
+        BigInteger places = new BigInteger(position.substring(NAMES_ONLY.length()), 16);
+        // The client may have made an equal call of its own.
+        Set<Entry> lookUps = Collections.newSetFromMap(new IdentityHashMap<>());
+        IntStream.range(0, request.entries().size())
+                .filter(places::testBit)
+                .forEach(place -> lookUps.add(request.entries().get(place)));
+        return call -> lookUps.contains(call) ? Methods.parseLookUp(call) : Methods.parse(call);
+    }
+
     private static Reply answer(
             Request request, Function<Call, RpcQuery<?>> parser, ChainView chain, BlockScan scan, RpcReplies replies) {
         List<Entry> entries = request.entries().stream()
                 .filter(entry -> !entry.isNotification())
                 .toList();
         ResultWriter out = new ResultWriter(chain, replies.results, scan, entries.size() == 1);
-        SpeculativeStep.each(entries, chain, replies.results, JsonRpc::speculate, (entry, speculation) -> {
+        SpeculativeStep.each(entries, chain, replies.results, (entry, step) -> speculate(entry, parser, step), (entry, speculation) -> {
             switch (entry) {
                 case Malformed malformed -> replies.error(malformed.id(), malformed.error());
                 case Call call ->
@@ -92,10 +110,10 @@ public final class JsonRpc implements RpcHandler {
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock && !provisional, bytes);
     }
 
-    private static void speculate(Entry entry, SpeculativeStep speculation) {
+    private static void speculate(Entry entry, Function<Call, RpcQuery<?>> parser, SpeculativeStep speculation) {
         if (entry instanceof Call call) {
             BlockScan scan = new BlockScan(speculation.chain, speculation.results, false, null);
-            Methods.parse(call).writeTo(new ResultWriter(speculation.chain, speculation.results, scan, false));
+            parser.apply(call).writeTo(new ResultWriter(speculation.chain, speculation.results, scan, false));
         }
     }
 

@@ -64,6 +64,14 @@ final class Methods {
         };
     }
 
+    /** The same, but a call for a block gives only its number and hash, and reads none of its file. */
+    static RpcQuery<?> parseLookUp(Request.Call call) {
+        RpcQuery<?> whole = parse(call);
+        return whole.read() instanceof WholeBlockRead(BlockId block)
+                ? new RpcQuery<>(new HeaderRead(block), ResultWriter::blockName)
+                : whole;
+    }
+
     private static <T> T only(JsonNode params, Function<JsonNode, T> parser) {
         return new Params(params, 1, 1).get(0, parser);
     }

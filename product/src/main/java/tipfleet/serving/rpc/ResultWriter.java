@@ -56,6 +56,11 @@ final class ResultWriter {
         objects.receipt(found.stored(), found.member());
     }
 
+    void blockName(BlockHeader block) {
+        json.raw("{\"number\":").quantity(block.height());
+        json.raw(",\"hash\":").hex(block.hash()).raw("}");
+    }
+
     void blockWithHashes(BlockHeader block) {
         block(
                 block,

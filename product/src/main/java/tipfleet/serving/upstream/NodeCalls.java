@@ -1,5 +1,8 @@
 package tipfleet.serving.upstream;
 
+import tipfleet.protocol.ledger.Hash;
+import java.util.Collections;
+import java.util.ArrayList;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -7,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
@@ -38,11 +40,7 @@ final class NodeCalls {
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;
 
-    /** EIP-1898's code for a block that the node lacks. Geth and its kin say so only in words. */
-    private static final int NOT_FOUND = -32001;
-
-    private static final Pattern LACKS_BLOCK =
-            Pattern.compile("(?i)(header|block)\\b.{0,80}not (be )?found|unknown block|missing trie node");
+    private static final String NOBODY = new Address(0, 0, 0).toString();
 
     static final int REVERTED = 3;
     private static final int INTERNAL_ERROR = -32603;
@@ -101,38 +99,50 @@ final class NodeCalls {
         }
         params.insertPOJO(place, byHash);
         RpcCall pinned = new RpcCall(call.method(), params);
-        CallOutcome outcome = runPinned(pinned);
+        CallOutcome outcome = outcomeOf(ask(pinned, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer));
         if (outcome.ofTip()) {
             return outcome;
         }
-        // No code tells a call that is wrong from a block that the node lacks, so ask something that cannot be wrong.
-        boolean hasState = ask(RpcCall.of("eth_getBalance", new Address(0, 0, 0).toString(), byHash), PATIENCE)
-                .reply()
-                .filter(probe -> probe.hasNonNull("result"))
-                .isPresent();
-        if (!hasState && tip.height() - block.height() < RECENT_BLOCKS) {
-            throw noAnswer();
-        }
-        if (!hasState) {
+        // No code tells a call that is wrong from a block that the node lacks, so ask things that cannot be wrong.
+        // The block may have come since the call, and behind a balancer only one request is sure to meet one node.
+        List<JsonNode> replies = askTogether(List.of(
+                RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, atUnknownBlock(call.method())));
+        if (!replies.get(0).hasNonNull("result")) {
+            if (tip.height() - block.height() < RECENT_BLOCKS) {
+                throw noAnswer();
+            }
             return outcome;
         }
-        // The block may have come only after the call. And behind a balancer, each call may meet another node.
-        CallOutcome again = runPinned(pinned);
-        if (lacksBlock(again.value())) {
+        CallOutcome again = outcomeOf(replies.get(1));
+        // Some providers deal even a batch among their nodes.
+        if (!again.ofTip() && MissingBlock.isSaidBy(again.value(), replies.get(2).path("error"))) {
             throw noAnswer();
         }
         return again;
     }
 
-    private static boolean lacksBlock(JsonNode errorOrResult) {
-        String message = errorOrResult.path("message").stringValue("");
-        return errorOrResult.isNull()
-                || errorOrResult.path("code").intValue(0) == NOT_FOUND
-                || (!message.contains("revert") && LACKS_BLOCK.matcher(message).find());
+    private static RpcCall atUnknownBlock(String method) {
+        Map<String, String> block = Map.of("blockHash", "0x" + "5a".repeat(Hash.BYTES));
+        return switch (method) {
+            case "eth_call" -> RpcCall.of(method, Map.of("to", NOBODY), block);
+            case "eth_getStorageAt" -> RpcCall.of(method, NOBODY, "0x0", block);
+            case "eth_getProof" -> RpcCall.of(method, NOBODY, List.of(), block);
+            default -> RpcCall.of(method, NOBODY, block);
+        };
     }
 
-    private CallOutcome runPinned(RpcCall call) throws InterruptedException {
-        JsonNode reply = ask(call, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer);
+    /** In one batch, or one by one if the node turns that down. */
+    private List<JsonNode> askTogether(List<RpcCall> calls) throws InterruptedException {
+        List<NodeReply> batch = ask(calls, PATIENCE);
+        boolean whole = batch.stream().allMatch(each -> each.reply().isPresent());
+        List<JsonNode> replies = new ArrayList<>();
+        for (int i = 0; i < calls.size(); i++) {
+            replies.add((whole ? batch.get(i) : ask(calls.get(i), PATIENCE)).reply().orElseThrow(NodeCalls::noAnswer));
+        }
+        return replies;
+    }
+
+    private CallOutcome outcomeOf(JsonNode reply) {
         String value = smallValues ? SmallValues.of(reply) : null;
         if (value != null) {
             return new CallOutcome("result", NODES.stringNode(value), true);
@@ -239,14 +249,18 @@ final class NodeCalls {
                 .path("result");
     }
 
-    /** Each call has its own time, so a long batch is whole, and a silent node still costs a request only one wait. */
     private NodeReply ask(RpcCall call, Duration patience) throws InterruptedException {
+        return ask(List.of(call), patience).getFirst();
+    }
+
+    /** Each has its own time, so a client's long batch is whole, and a silent node still costs a request only one wait. */
+    private List<NodeReply> ask(List<RpcCall> calls, Duration patience) throws InterruptedException {
         if (silentNanos.get() >= patience.toNanos() || !clientWaits.getAsBoolean()) {
-            return NodeReply.NOT_TAKEN;
+            return Collections.nCopies(calls.size(), NodeReply.NOT_TAKEN);
         }
         long startNanos = System.nanoTime();
-        NodeReply asked = node.call(client, call, patience);
-        if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
+        List<NodeReply> asked = node.call(client, calls, patience);
+        if (asked.getFirst().reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
             silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
         }
         return asked;

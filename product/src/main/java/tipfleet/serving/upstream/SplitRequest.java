@@ -1,5 +1,7 @@
 package tipfleet.serving.upstream;
 
+import tipfleet.serving.api.RpcHandler;
+import java.math.BigInteger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -49,7 +51,7 @@ final class SplitRequest {
 
     /** Posts a batch to the replicas, or throws {@link RefusalException}. */
     interface Replicas {
-        ReplicaReplies post(byte[] batch) throws InterruptedException;
+        ReplicaReplies post(byte[] batch, String position) throws InterruptedException;
     }
 
     /** The body is empty if all the calls were notifications. The tip is null if any reply depends on more. */
@@ -82,7 +84,7 @@ final class SplitRequest {
     }
 
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {
-        ReplicaReplies local = forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas));
+        ReplicaReplies local = forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
         boolean sends = steps.stream().anyMatch(SplitRequest::isSend);
         ResponseBody body = new ResponseBody(local, memory);
         // A sender's transactions must reach the node in the order of their nonces.
@@ -91,6 +93,12 @@ final class SplitRequest {
                         sends ? 1 : CALLS_AT_ONCE, step -> keep(step, run(step, local, calls, !sends), memory, !sends)))
                 .forEachOrdered(body::add);
         return body.finish();
+    }
+
+    /** A full block's hashes are 7 MB, and would be read for nothing. */
+    private String position() {
+        BigInteger places = blockLookUps.values().stream().map(BigInteger.ZERO::setBit).reduce(BigInteger.ZERO, BigInteger::or);
+        return blockLookUps.isEmpty() ? "" : RpcHandler.NAMES_ONLY + places.toString(16);
     }
 
     private static Done keep(Step step, @Nullable CallOutcome outcome, RequestMemory memory, boolean mayRefuse) {

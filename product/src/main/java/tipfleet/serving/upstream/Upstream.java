@@ -137,7 +137,7 @@ public final class Upstream implements AutoCloseable {
                     return without;
                 }
                 Merged merged = request.answer(
-                        batch -> post(call.innerRpc(batch, ""), recipient, memory),
+                        (batch, position) -> post(call.innerRpc(batch, position), recipient, memory),
                         new NodeCalls(
                                 node,
                                 call.client(),

@@ -1,5 +1,7 @@
 package tipfleet.serving.upstream;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -19,7 +21,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The node behind a gateway. Each call goes by itself, so no node's limit on batches matters, and none is repeated
+ * The node behind a gateway. Each client's call goes by itself, so no node's limit on batches matters, and none is repeated
  * here. Safe for any thread.
  */
 final class UpstreamNode implements AutoCloseable {
@@ -60,32 +62,46 @@ final class UpstreamNode implements AutoCloseable {
         static final NodeReply NOT_TAKEN = new NodeReply(Optional.empty(), false);
     }
 
-    /** Waits that long for a turn, and as long again for the node. */
     NodeReply call(InetAddress client, RpcCall call, Duration patience) throws InterruptedException {
+        return call(client, List.of(call), patience).getFirst();
+    }
+
+    /** Makes the calls in one request. It waits that long for a turn, and as long again for the node. */
+    List<NodeReply> call(InetAddress client, List<RpcCall> calls, Duration patience) throws InterruptedException {
         if (!slots.tryTake(client, patience)) {
-            return NodeReply.NOT_TAKEN;
+            return Collections.nCopies(calls.size(), NodeReply.NOT_TAKEN);
         }
         try {
-            RpcResponse response = endpoint.send(List.of(call), patience);
-            JsonNode reply = response.replies().get(0);
-            boolean limited = response.status() == TOO_MANY_REQUESTS
-                    || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
-            if (reply == null || limited) {
-                return failed("HTTP " + response.status() + " with no usable reply", !limited);
+            RpcResponse response = endpoint.send(calls, patience);
+            if (calls.size() > 1 && response.replies().size() < calls.size()) {
+                // A node that takes no batches has not failed.
+                return Collections.nCopies(calls.size(), NodeReply.NOT_TAKEN);
             }
-            if (!answering.getAndSet(true)) {
-                LOG.info("the upstream node {} answers again", endpoint);
-            }
-            return new NodeReply(Optional.of(reply), true);
+            return IntStream.range(0, calls.size()).mapToObj(place -> reply(response, place)).toList();
         } catch (AnswerTooLargeException e) {
             ObjectNode reply = JsonNodeFactory.instance.objectNode();
             reply.putObject("error").put("code", TOO_LARGE).put("message", TOO_LARGE_MESSAGE);
-            return new NodeReply(Optional.of(reply), true);
+            return calls.size() == 1
+                    ? List.of(new NodeReply(Optional.of(reply), true))
+                    : Collections.nCopies(calls.size(), NodeReply.NOT_TAKEN);
         } catch (IOException e) {
-            return failed(String.valueOf(e.getMessage()), true);
+            return Collections.nCopies(calls.size(), failed(String.valueOf(e.getMessage()), true));
         } finally {
             slots.release(client);
         }
+    }
+
+    private NodeReply reply(RpcResponse response, int place) {
+        JsonNode reply = response.replies().get(place);
+        boolean limited = response.status() == TOO_MANY_REQUESTS
+                || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
+        if (reply == null || limited) {
+            return failed("HTTP " + response.status() + " with no usable reply", !limited);
+        }
+        if (!answering.getAndSet(true)) {
+            LOG.info("the upstream node {} answers again", endpoint);
+        }
+        return new NodeReply(Optional.of(reply), true);
     }
 
     /** A node that does not say is taken for what it was before. */

@@ -1,5 +1,6 @@
 package tipfleet.serving.rpc;
 
+import tipfleet.serving.api.RpcHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.rpc.RpcFixture.ALICE;
 import static tipfleet.serving.rpc.RpcFixture.BOB;
@@ -62,6 +63,20 @@ class MethodsTest {
 
         assertThat(rpc.errorCode("eth_getBalance", params)).isEqualTo(code);
         assertThat(rpc.errorCode("eth_getTransactionCount", params)).isEqualTo(code);
+    }
+
+    @Test
+    void aGatewaysLookUpOfABlockReadsNoTransactionAndAClientsEqualCallStaysWhole() {
+        String call = RpcFixture.request("eth_getBlockByNumber", "'0x65', false");
+        JsonNode whole = rpc.reply(call);
+        int readsOfOne = rpc.reads.getAndSet(0);
+
+        byte[] batch = RpcFixture.bytes("[" + call + "," + call + "]").array();
+        JsonNode replies = RpcFixture.JSON.readTree(rpc.post(batch, RpcHandler.NAMES_ONLY + 2).body());
+
+        assertThat(replies.get(0)).isEqualTo(whole);
+        assertThat(replies.at("/1/result")).isEqualTo(whole.get("result").asObject().retain("number", "hash"));
+        assertThat(rpc.reads.get()).isPositive().isEqualTo(readsOfOne);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tipfleet.serving.rpc;
 
+import tipfleet.serving.api.Route;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -108,9 +109,13 @@ public final class RpcFixture {
     }
 
     Reply post(byte[] body) {
+        return post(body, "");
+    }
+
+    Reply post(byte[] body, String position) {
         // JSON-RPC reads only the marks from the tip; the block is the snapshot's.
         Tip tip = new Tip(1, null, 0, marks);
-        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
+        return new JsonRpc().answer(Route.Rpc.UNPARSED, body, position, new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
     }
 
     Reply post(String body) {

@@ -3,7 +3,6 @@ package tipfleet.serving.upstream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tipfleet.serving.api.Sample.A9;
 
 import java.io.IOException;
@@ -29,7 +28,6 @@ import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.Request;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
-import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -111,12 +109,7 @@ class SplitRequestTest {
     })
     void behindABalancerALaggingNodesErrorIsNotPassedOn(int code, String message, boolean lags)
             throws InterruptedException {
-        server.script = (method, _) -> {
-            if (method.equals("eth_call")) {
-                throw new RpcError(code, message);
-            }
-            return RESULT;
-        };
+        failCalls(code, message);
 
         if (lags) {
             assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
@@ -128,16 +121,46 @@ class SplitRequestTest {
 
     @Test
     void norIsOneInUnfamiliarWords() {
-        server.script = (method, _) -> {
+        server.script = (method, params) -> {
             if (method.equals("eth_call")) {
-                throw new RpcError(-32000, "that hash has not been imported yet");
+                throw new RpcError(-32000, params.at("/1/blockHash") + " has not been imported yet");
             }
             return RESULT;
         };
 
-        Throwable refusal = catchThrowableOfType(RefusalException.class, () -> answer(1, "eth_call", "{}"));
+        assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
+    }
 
-        KnownIssue.shows(() -> assertThat(refusal).isNotNull());
+    /** The bits say which of the requests go to the node that lags. */
+    @ParameterizedTest
+    @ValueSource(ints = {0b0001, 0b0011, 0b0101, 0b0111, 0b1101})
+    void norIsOneFromANodeOfAnotherKindThanTheRest(int lagging) throws InterruptedException {
+        server.status = () -> {
+            calls.incrementAndGet();
+            return 200;
+        };
+        server.script = (_, params) -> {
+            if ((lagging >> (calls.get() - 1) & 1) == 1) {
+                throw new RpcError(-32000, "still syncing");
+            } else if (!params.toString().contains(TIP.block().hash().toString())) {
+                throw new RpcError(-32000, "header for hash not found");
+            }
+            return RESULT;
+        };
+
+        if ((lagging & 0b10) == 0) {
+            assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
+        } else {
+            assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
+        }
+    }
+
+    @Test
+    void aCallsOwnErrorComesFromANodeThatTakesNoBatches() throws InterruptedException {
+        server.status = () -> calls.incrementAndGet() == 2 ? 400 : 200;
+        failCalls(-32000, "out of gas");
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue()).isEqualTo("out of gas");
     }
 
     @Test
@@ -293,14 +316,14 @@ class SplitRequestTest {
         String call = "{'jsonrpc':'2.0','id':1,'method':'eth_call','params':[{},{'blockHash':'%s'}]}".formatted(name);
         SplitRequest request =
                 new SplitRequest(Request.parse(call.replace('\'', '"').getBytes(UTF_8)));
-        SplitRequest.Replicas echo = batch -> {
-            throw new IllegalStateException(new String(batch, UTF_8));
+        SplitRequest.Replicas echo = (batch, position) -> {
+            throw new IllegalStateException(position + new String(batch, UTF_8));
         };
         RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress());
 
         assertThatThrownBy(() ->
                         request.answer(echo, new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true), memory))
-                .hasMessageContaining("eth_getBlockByHash");
+                .hasMessageContainingAll("names 1[", "eth_getBlockByHash");
     }
 
     @Test
@@ -312,8 +335,10 @@ class SplitRequestTest {
     }
 
     private void failCalls(int code, String message) {
-        server.script = (method, _) -> {
-            if (method.equals("eth_call")) {
+        server.script = (method, params) -> {
+            if (!params.toString().contains(TIP.block().hash().toString())) {
+                throw new RpcError(-32000, "header for hash not found");
+            } else if (method.equals("eth_call")) {
                 throw new RpcError(code, message);
             }
             return RESULT;
@@ -337,7 +362,7 @@ class SplitRequestTest {
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
             return JSON.readTree(new SplitRequest(request)
                     .answer(
-                            _ -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
+                            (_, _) -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
                             new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true, smallValues),
                             memory)
                     .body());
