@@ -41,6 +41,8 @@ That would cost half a minute or more at every fork, to clients that never moved
 **Rewinds.** "That height is final here" took a new block of a deep fork for a long-abandoned one. Dropping the rule would refuse a client for ever if this fleet never heard of its block.
 So the ledger's `finalized` mark decides where there is one, and the limit is stated for the rest. On Ethereum that lengthens a rare wait from about 3 minutes to 13.
 
+Both limits have since given way to [stricter rules](bugs/serving/ledger-after-and-returns.md), at that cost.
+
 With five blocks, "rewinds that end higher" passed without a single rewind in it. Its count of states gave that away, being equal to that of plain forks.
 
 ## Where the check runs

@@ -33,7 +33,7 @@
 - [A client that pipelined and closed its sending side lost answers](half-closed-loses-answers.md)
 - [Histories and counts lacked NFTs, wrapping and creations](history-lacks-nft-transfers.md)
 - [While the archive hung, a gateway refused costly calls after up to 3.2 s](hung-archive-gateway-refuses-late.md)
-- [Ledger-After can still give a rival or a dead branch](ledger-after-and-returns.md)
+- [Ledger-After could give a rival or a dead branch](ledger-after-and-returns.md)
 - [One client's long pages of old history stopped imports, and failed by themselves on a slow archive](long-old-pages-stop-imports.md)
 - [A search that was too long for its time was called retryable](long-search-times-out-at-every-try.md)
 - [A request's inner calls had deadlines of their own, and other clients' names](inner-calls-start-afresh.md)
@@ -60,6 +60,7 @@
 - [An overload outlasted its surge](overload-outlasts-its-surge.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
+- [A pinned call at an older block read that whole block](pinned-call-reads-whole-block.md)
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)
 - [On anvil, a pinned call sometimes answered from the next block, and named the tip](pinned-call-sees-next-block.md)
 - [A pinned call with a malformed blockHash was answered from another block](pinned-call-takes-any-block-hash.md)

@@ -1,18 +1,26 @@
-# Ledger-After can still give a rival or a dead branch
+# Ledger-After could give a rival or a dead branch
 
-Found by the model checker, when returns and rewinds were added to `RegionsModel`. **This is open.**
+Found by the model checker, when returns and rewinds were added to `RegionsModel`.
 
-**Cause.** The header names only a block. With heads A, B, A, a fleet at B cannot tell a client of A's first turn from one of its second. Nor can it tell another fleet's rewind from an old fork that it missed.
+**Cause.** The header names only a block. With heads A, B, A, a fleet at B took a client of A's second turn for one of its first. On a ledger with no marks, it also took a block of another fleet's rewind for an old fork that it had missed.
 
-**The attempt.** We checked the strictest rule: answer only if the block is on the tip's chain, or its height is finalized by the ledger's own mark.
+**A first attempt** answered only if the block is on the tip's chain, or finalized. With no marks, that refuses a client for ever after any fork. It also failed when the model's ledger stepped back to an ancestor, but no fleet serves such a step.
 
-| The ledger | With that rule |
+**Fix.** A block off the tip's chain counts only once the ledger cannot have it as its head.
+
+| The block | It counts |
 | --- | --- |
-| Returns to a rival | No answer is from an earlier turn, in 2.1 million states |
-| Rewinds | The same, in 0.8 million |
-| Returns to an ancestor | **Fails** in nine steps: a fleet that still serves the child answers a client of the ancestor's second turn |
-| Plain forks with no mark | A client whose block was abandoned is **refused for ever** |
+| Was served here, and abandoned by a fork or a rewind | When its height is final here, since a return goes no deeper |
+| Any other | When its height is finalized, or with no marks, is below the 1,000 blocks that a rewind may replace by itself |
 
-So no rule that reads only this header is both safe and live. The rule was not adopted, since the interface promises an answer after an ordinary fork. A fix needs the publisher to number the ledger's heads, and the header to carry that number.
+In the model, no answer is then from an earlier turn, with returns and rewinds mixed. Fleets also need no longer hear of two rivals in the same order.
 
-**Test.** `RegionsModelTest.aClientKeepsItsOrderThroughReturnsAndRewinds`, which is expected to fail.
+The first row also shortens a refusal that a model found while testing forks. After a rewind, a fleet refused its own last tip until that height was finalized, since it looked only among unsettled blocks.
+
+**Cost.** After any fork, a client that names an abandoned block is refused for about 16 blocks, even at the fleet that served it. It was answered at once. No rule can do better with this header: the fleet at B has the same state,
+and gets the same request, whether or not another fleet has served the return. A header that also named the fleet would spare clients that have not moved; they can leave it out instead.
+
+**What no rule can fix.** Suppose that a fleet answers a client whose block X is off its chain. Nothing in that fleet differs if, a moment earlier, another was rewound to a branch that ends at X. So a rule either refuses such a client for ever,
+or trusts some bound on rewinds. An operator can pass any bound, so that is a stated limit. `REWINDS_OF_ANY_DEPTH` shows it in the model.
+
+**Tests.** `RegionsModelTest`, where both old rules are now planted flaws; `PassedBlocksTest`; `RegionsIT`.

@@ -24,7 +24,9 @@ record RegionsModel(
         HEIGHT_ABOVE,
         STAGED_COUNTS_AS_HEAD,
         ANY_HEARD_HEAD_COUNTS,
-        FINAL_HEIGHT_OFF_BY_ONE
+        FINAL_HEIGHT_OFF_BY_ONE,
+        LEFT_BLOCK_COUNTS,
+        FINAL_HEIGHT_DECIDES
     }
 
     /** What the ledger may do, besides forks within the fleets' window. */
@@ -34,8 +36,10 @@ record RegionsModel(
         RETURNS,
         /** Those, and to an ancestor of a former head. */
         STEPS_BACK,
-        /** Deeper forks, whose branches may be shorter. */
+        /** Deeper forks that need no operator, whose branches may be shorter. */
         REWINDS,
+        REWINDS_AND_RETURNS,
+        REWINDS_OF_ANY_DEPTH,
         REWINDS_THAT_END_HIGHER,
         /** The fleets know of a finalized mark, which no fork passes. */
         REWINDS_ABOVE_A_MARK
@@ -61,6 +65,7 @@ record RegionsModel(
 
     private static final int WINDOW = 1;
     private static final int MARK_DEPTH = 2;
+    private static final int UNATTENDED_DEPTH = 3;
     private static final Region AT_START = new Region(1, 0, -1);
 
     RegionsModel(Setup setup) {
@@ -121,7 +126,12 @@ record RegionsModel(
                 case FORKS -> isNew && depth <= WINDOW;
                 case RETURNS -> (isNew || block == earlier) && depth <= WINDOW && block != heads.getLast();
                 case STEPS_BACK -> depth <= WINDOW && block != heads.getLast();
-                case REWINDS -> isNew;
+                case REWINDS -> isNew && depth <= UNATTENDED_DEPTH;
+                case REWINDS_AND_RETURNS ->
+                    (isNew || block == earlier)
+                            && depth <= (heads.contains(block) ? WINDOW : UNATTENDED_DEPTH)
+                            && block != heads.getLast();
+                case REWINDS_OF_ANY_DEPTH -> isNew;
                 case REWINDS_THAT_END_HIGHER -> isNew && (depth <= WINDOW || height(block) > height(earlier));
                 case REWINDS_ABOVE_A_MARK -> isNew && depth <= MARK_DEPTH;
             };
@@ -152,8 +162,13 @@ record RegionsModel(
         int seen = heads.get(seenTurn);
         int tip = heads.get(region.tipTurn());
         boolean passed = wasOnHeardChain(region, seen, region.tipTurn());
+        boolean isFinal = height(seen) <= region.finalHeight();
+        boolean decided =
+                setup.moves() == Moves.REWINDS_ABOVE_A_MARK ? isFinal : height(seen) <= height(tip) - UNATTENDED_DEPTH;
         return switch (setup.flaw()) {
-            case NONE -> passed || height(seen) <= region.finalHeight();
+            case NONE -> isOnChain(seen, tip) || (passed && isFinal) || decided;
+            case LEFT_BLOCK_COUNTS -> passed || decided;
+            case FINAL_HEIGHT_DECIDES -> isOnChain(seen, tip) || isFinal;
             case HEIGHT_AT_LEAST -> height(tip) >= height(seen);
             case HEIGHT_ABOVE -> passed || height(tip) > height(seen);
             case STAGED_COUNTS_AS_HEAD -> passed || seen < tip;

@@ -8,37 +8,35 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.lab.modelcheck.RegionsModel.Claim;
 import tipfleet.lab.modelcheck.RegionsModel.Flaw;
 import tipfleet.lab.modelcheck.RegionsModel.Moves;
-import tipfleet.testing.KnownIssue;
 
 class RegionsModelTest {
     /** A rewind that ends higher takes six blocks. */
     @ParameterizedTest
     @CsvSource({
         "FORKS, NO_EARLIER_TURN, 5, 5, true",
-        "RETURNS, NOT_BEFORE_IT_JOINED, 5, 5, true",
+        "RETURNS, NO_EARLIER_TURN, 5, 5, true",
+        "REWINDS, NOT_BEFORE_IT_JOINED, 5, 5, true",
+        "REWINDS_AND_RETURNS, NO_EARLIER_TURN, 6, 4, true",
+        "REWINDS_OF_ANY_DEPTH, NO_EARLIER_TURN, 6, 3, false",
         "STEPS_BACK, NOT_BEFORE_IT_JOINED, 4, 5, true",
         "REWINDS_THAT_END_HIGHER, NO_EARLIER_TURN, 6, 4, true",
         "REWINDS_ABOVE_A_MARK, NO_EARLIER_TURN, 6, 4, true",
-        "FORKS, UNHEARD_FORK_IS_NEVER_ANSWERED, 5, 5, false"
+        "FORKS, UNHEARD_FORK_IS_NEVER_ANSWERED, 6, 3, false"
     })
     void theRules(Moves moves, Claim claim, int blocks, int turns, boolean holds) {
         check(new RegionsModel.Setup(Flaw.NONE, moves, claim, blocks, turns), holds);
     }
 
-    /** The limits in docs/zones.md. */
-    @ParameterizedTest
-    @CsvSource({"RETURNS, NO_EARLIER_TURN", "REWINDS, NOT_BEFORE_IT_JOINED"})
-    void aClientKeepsItsOrderThroughReturnsAndRewinds(Moves moves, Claim claim) {
-        StateExplorer.Result result =
-                StateExplorer.explore(new RegionsModel(new RegionsModel.Setup(Flaw.NONE, moves, claim, 5, 5)));
-
-        KnownIssue.shows(() -> assertThat(result.counterExample()).isEmpty());
-    }
-
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void everyFlawIsCaught(Flaw flaw) {
-        check(new RegionsModel.Setup(flaw, Moves.REWINDS_ABOVE_A_MARK, Claim.NOT_BEFORE_IT_JOINED, 5, 5), false);
+        check(
+                switch (flaw) {
+                    case LEFT_BLOCK_COUNTS -> new RegionsModel.Setup(flaw, Moves.RETURNS, Claim.NO_EARLIER_TURN, 5, 5);
+                    case FINAL_HEIGHT_DECIDES -> new RegionsModel.Setup(flaw, Moves.REWINDS, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
+                    default -> new RegionsModel.Setup(flaw, Moves.REWINDS_ABOVE_A_MARK, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
+                },
+                false);
     }
 
     private static void check(RegionsModel.Setup setup, boolean holds) {

@@ -81,18 +81,37 @@ class RegionsIT {
         assertRefused(servedInTheEast(head));
 
         west.publishAndAwaitTip(head);
+        assertAnswered(name(head), head);
+        extendBoth(16);
+        assertRefused(abandoned);
+        extendBoth(1);
         assertAnswered(abandoned, head);
     }
 
     @Test
-    void aBlockThatThisFleetOnlyStagedCountsOnceItsHeightIsFinal() {
+    void aFleetThatHasNotHeardOfAReturnDoesNotAnswerFromTheRival() {
+        Block rival = LEDGER.after(head);
+        head = LEDGER.after(head);
+        west.publishAndAwaitTip(head);
+        west.publishAndAwaitTip(rival);
+        String seen = servedInTheEast(head);
+
+        assertRefused(seen);
+        extendBoth(1);
+        assertAnswered(seen, head);
+    }
+
+    @Test
+    void aBlockThatThisFleetOnlyStagedCountsOnceItsHeightIsFinalized() {
         Block rival = LEDGER.after(head);
         String seen = servedInTheEast(rival);
         assertThat(west.offer("?head=false", rival).status()).isEqualTo(202);
 
-        extendBoth(16);
+        extendBoth(17);
         assertRefused(seen);
-        extendBoth(1);
+        head = LEDGER.after(head);
+        east.publishAndAwaitTip(head);
+        assertThat(west.offer("?wait=tip&finalized=" + rival.height(), head).status()).isLessThan(300);
         assertAnswered(seen, head);
     }
 

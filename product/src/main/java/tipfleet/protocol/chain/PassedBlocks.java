@@ -1,28 +1,29 @@
 package tipfleet.protocol.chain;
 
-import java.util.Objects;
-import tipfleet.protocol.ledger.Hash;
 
 /**
- * Tells whether a tip is newer than a block that another fleet of the same ledger has served, where that is not simply its ancestor. Heights
- * do not tell, since a fork may be shorter, and each fleet counts its own epochs. The rules are model-checked: see journal/regions.md.
+ * Tells whether a tip is newer than a block that another fleet of the same ledger has served, and that is not on the tip's chain. Heights
+ * do not tell, since a fork may be shorter, and each fleet counts its own epochs. Nor is it enough that this fleet has left the block:
+ *
+ * <pre>
+ * the ledger's heads   A   B   A        A client that got A in the east must not get B in the west,
+ * the west is here         ^            and sends the same name as one that got A before B.
+ * the east is here             ^
+ * </pre>
+ *
+ * <p>So the block must lie so low that the ledger cannot have it as its head any more. The rules are model-checked: see journal/regions.md.
  */
 public final class PassedBlocks {
     private PassedBlocks() {}
 
-    /** The ledger's own mark counts if it has one, since a rewind may replace blocks below the fleet's final height. */
+    /** Whether no fleet takes a new block at that height without an operator. A rewind may replace blocks below the fleet's final height. */
     public static boolean isDecided(long height, Tip tip) {
-        return height <= Objects.requireNonNullElse(tip.finality().finalized(), tip.finalHeight());
+        Long finalized = tip.finality().finalized();
+        return height <= (finalized == null ? tip.block().height() - RewindRules.MAX_UNATTENDED_DEPTH : finalized);
     }
 
-    /** Whether the block was on the head's branch before the tip became the head. A skipped block's own order is only its parent's. */
-    public static boolean wasLeft(Hash block, Tip tip, Chain chain) {
-        Registered served = chain.find(tip.block().hash());
-        return served != null
-                && chain.find(block) != null
-                && chain.blocks().stream()
-                        .filter(head -> !head.skipped() && head.order() < served.order())
-                        .flatMap(head -> chain.branch(head.hash()).stream())
-                        .anyMatch(entry -> entry.hash().equals(block));
+    /** Whether a block that this fleet has abandoned at that height is too low to return to. */
+    public static boolean isBeyondReturn(long height, Tip tip) {
+        return height <= tip.finalHeight();
     }
 }

@@ -64,7 +64,8 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
             case Route.HasPassed(BlockName block) -> {
                 boolean passed = PassedBlocks.isDecided(block.height(), at.tip())
                         || block.isOnChain(at.snapshot())
-                        || PassedBlocks.wasLeft(block.hash(), at.tip(), source.gate.chain());
+                        || (PassedBlocks.isBeyondReturn(block.height(), at.tip())
+ && at.snapshot().hasSettled(block.hash()));
                 yield new CallOutcome(tip, new Answer(passed ? Status.OK : Status.NOT_FOUND, ByteBuffer.allocate(0)));
             }
             case Route.Translated route -> throw new IllegalArgumentException("only a front answers " + route.label());
