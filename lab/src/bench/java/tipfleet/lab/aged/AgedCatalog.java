@@ -118,7 +118,8 @@ final class AgedCatalog {
             long widest = Long.highestOneBit(left / length(0) / 2) * length(0);
             boolean merged = widest >= length(2);
             long length = merged ? widest : length(0);
-            runs.add(run(Indexes.TOTALS, FIRST_HEIGHT + heights - left, length, merged ? MergePlanner.PERIOD_LEVEL : 0));
+            runs.add(
+                    run(Indexes.TOTALS, FIRST_HEIGHT + heights - left, length, merged ? MergePlanner.PERIOD_LEVEL : 0));
             left -= length;
         }
         return runs;

@@ -1,17 +1,17 @@
 package tipfleet.ingest.follow;
 
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Hash;
+import tools.jackson.databind.JsonNode;
 
 /** Forks that must wait, or cannot be read yet. */
 @Tag("tools")
@@ -53,10 +53,10 @@ class FollowerWaitingForkIT extends FollowerFixture {
         anvil.answer("evm_setNextBlockTimestamp", JSON.valueToTree(List.of(later)));
         anvil.mine();
 
-        proxy.script = Anvil.callingItselfGeth((method, params) ->
-                method.equals("eth_getBlockByHash") && params.get(0).stringValue().equals(left)
-                        ? kept
-                        : anvil.answer(method, params));
+        proxy.script = Anvil.callingItselfGeth((method, params) -> method.equals("eth_getBlockByHash")
+                        && params.get(0).stringValue().equals(left)
+                ? kept
+                : anvil.answer(method, params));
         follow();
 
         answers().awaitTip();

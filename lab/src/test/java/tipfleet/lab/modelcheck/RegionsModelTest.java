@@ -33,8 +33,10 @@ class RegionsModelTest {
         check(
                 switch (flaw) {
                     case LEFT_BLOCK_COUNTS -> new RegionsModel.Setup(flaw, Moves.RETURNS, Claim.NO_EARLIER_TURN, 5, 5);
-                    case FINAL_HEIGHT_DECIDES -> new RegionsModel.Setup(flaw, Moves.REWINDS, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
-                    default -> new RegionsModel.Setup(flaw, Moves.REWINDS_ABOVE_A_MARK, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
+                    case FINAL_HEIGHT_DECIDES ->
+                        new RegionsModel.Setup(flaw, Moves.REWINDS, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
+                    default ->
+                        new RegionsModel.Setup(flaw, Moves.REWINDS_ABOVE_A_MARK, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
                 },
                 false);
     }

@@ -111,7 +111,8 @@ class RegionsIT {
         assertRefused(seen);
         head = LEDGER.after(head);
         east.publishAndAwaitTip(head);
-        assertThat(west.offer("?wait=tip&finalized=" + rival.height(), head).status()).isLessThan(300);
+        assertThat(west.offer("?wait=tip&finalized=" + rival.height(), head).status())
+                .isLessThan(300);
         assertAnswered(seen, head);
     }
 

@@ -195,7 +195,9 @@ final class BranchChoice {
         /** Whether it was seen on that head, or to move since. Otherwise {@link #hasLeft} would be news. */
         boolean wasSeenToLeave(BlockHeader head) {
             synchronized (BranchChoice.this) {
-                return movedSinceHead || had.contains(head.hash()) || head.hash().equals(leftBlock);
+                return movedSinceHead
+                        || had.contains(head.hash())
+                        || head.hash().equals(leftBlock);
             }
         }
 

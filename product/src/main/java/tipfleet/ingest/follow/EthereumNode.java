@@ -81,8 +81,9 @@ final class EthereumNode implements FleetTree.Headers {
     /** Whether the node that has that head can also give the other block. One batch asks both, since a URL may lead to several nodes. */
     boolean storesBeside(BlockHeader head, BlockHeader other) throws InterruptedException {
         try {
-            List<JsonNode> blocks = client.batch(
-                    List.of(POLL.getLast(), RpcCall.of("eth_getBlockByHash", other.hash().toString(), false)));
+            List<JsonNode> blocks = client.batch(List.of(
+                    POLL.getLast(),
+                    RpcCall.of("eth_getBlockByHash", other.hash().toString(), false)));
             requireBlock(head.hash(), blocks.get(0));
             requireBlock(other.hash(), blocks.get(1));
             return true;

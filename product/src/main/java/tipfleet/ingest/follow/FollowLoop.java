@@ -226,7 +226,10 @@ final class FollowLoop implements Runnable {
         }
         Stance stance = tree.stance(nodeHead, gap);
         sightings.saw(new Sighting(head, nodeHead, stance, peerless, System.nanoTime()));
-        if (stance == Stance.ELSEWHERE && !peerless && !sightings.wasSeenToLeave(head) && node.storesBeside(nodeHead, head)) {
+        if (stance == Stance.ELSEWHERE
+                && !peerless
+                && !sightings.wasSeenToLeave(head)
+                && node.storesBeside(nodeHead, head)) {
             sightings.hasLeft(head.hash());
         }
         return gap;

@@ -1,6 +1,5 @@
 package tipfleet.protocol.chain;
 
-
 /**
  * Tells whether a tip is newer than a block that another fleet of the same ledger has served, and that is not on the tip's chain. Heights
  * do not tell, since a fork may be shorter, and each fleet counts its own epochs. Nor is it enough that this fleet has left the block:

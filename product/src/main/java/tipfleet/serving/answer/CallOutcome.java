@@ -65,7 +65,7 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
                 boolean passed = PassedBlocks.isDecided(block.height(), at.tip())
                         || block.isOnChain(at.snapshot())
                         || (PassedBlocks.isBeyondReturn(block.height(), at.tip())
- && at.snapshot().hasSettled(block.hash()));
+                                && at.snapshot().hasSettled(block.hash()));
                 yield new CallOutcome(tip, new Answer(passed ? Status.OK : Status.NOT_FOUND, ByteBuffer.allocate(0)));
             }
             case Route.Translated route -> throw new IllegalArgumentException("only a front answers " + route.label());

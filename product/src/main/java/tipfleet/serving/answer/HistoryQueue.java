@@ -1,9 +1,9 @@
 package tipfleet.serving.answer;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -28,8 +28,9 @@ import tipfleet.serving.query.BlockName;
  */
 final class LedgerAfter {
     /** The message repeats the code, since JSON-RPC has only a number for that. */
-    static final Refused AHEAD =
-            new Refused("ahead_of_tip", "ahead_of_tip: this fleet has not reached the block in Ledger-After, or the ledger may yet return to it; retry");
+    static final Refused AHEAD = new Refused(
+            "ahead_of_tip",
+            "ahead_of_tip: this fleet has not reached the block in Ledger-After, or the ledger may yet return to it; retry");
 
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LOOK_MILLIS = 10;

@@ -1,14 +1,14 @@
 package tipfleet.serving.rpc;
 
-import java.util.stream.IntStream;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
-import java.math.BigInteger;
 import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -46,7 +46,8 @@ public final class JsonRpc implements RpcHandler {
         ChainView chain = part == null ? admitted.newView() : admitted.newView().resumedAt(part.block());
         BlockScan scan = new BlockScan(chain, replies.results, !position.isEmpty() && !request.batch(), part);
         try {
-            Reply reply = answer(request, parsed == null ? parser(request, position) : _ -> parsed.query, chain, scan, replies);
+            Reply reply = answer(
+                    request, parsed == null ? parser(request, position) : _ -> parsed.query, chain, scan, replies);
             return part != null && replies.hasFailure() ? UNFINISHED : reply;
         } catch (ResultPart.Ended ended) {
             return new Reply(
@@ -84,17 +85,22 @@ public final class JsonRpc implements RpcHandler {
                 .filter(entry -> !entry.isNotification())
                 .toList();
         ResultWriter out = new ResultWriter(chain, replies.results, scan, entries.size() == 1);
-        SpeculativeStep.each(entries, chain, replies.results, (entry, step) -> speculate(entry, parser, step), (entry, speculation) -> {
-            switch (entry) {
-                case Malformed malformed -> replies.error(malformed.id(), malformed.error());
-                case Call call ->
-                    replies.result(call, () -> {
-                        if (speculation == null || !speculation.tryAddTo(chain, replies.results, false)) {
-                            parser.apply(call).writeTo(out);
-                        }
-                    });
-            }
-        });
+        SpeculativeStep.each(
+                entries,
+                chain,
+                replies.results,
+                (entry, step) -> speculate(entry, parser, step),
+                (entry, speculation) -> {
+                    switch (entry) {
+                        case Malformed malformed -> replies.error(malformed.id(), malformed.error());
+                        case Call call ->
+                            replies.result(call, () -> {
+                                if (speculation == null || !speculation.tryAddTo(chain, replies.results, false)) {
+                                    parser.apply(call).writeTo(out);
+                                }
+                            });
+                    }
+                });
         // A gateway with an upstream node gives a pinned call's result under the same name, so the error here must have
         // none.
         boolean namesBlock = entries.stream()

@@ -20,13 +20,15 @@ final class MissingBlock {
     static boolean isSaidBy(JsonNode errorOrResult, JsonNode sample) {
         String message = errorOrResult.path("message").stringValue("");
         return errorOrResult.isNull()
-                || form(errorOrResult).equals(form(sample))
+                || (form(errorOrResult).equals(form(sample)) && !message.equals(UpstreamNode.TOO_LARGE_MESSAGE))
                 || errorOrResult.path("code").intValue(0) == NOT_FOUND
                 || (!message.contains("revert") && USUAL_WORDS.matcher(message).find());
     }
 
     private static String form(JsonNode error) {
         return error.path("code")
-                + HASH_OR_NUMBER.matcher(error.path("message") + " " + error.path("data")).replaceAll("");
+                + HASH_OR_NUMBER
+                        .matcher(error.path("message") + " " + error.path("data"))
+                        .replaceAll("");
     }
 }

@@ -1,10 +1,9 @@
 package tipfleet.serving.upstream;
 
-import tipfleet.protocol.ledger.Hash;
-import java.util.Collections;
-import java.util.ArrayList;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -105,8 +105,8 @@ final class NodeCalls {
         }
         // No code tells a call that is wrong from a block that the node lacks, so ask things that cannot be wrong.
         // The block may have come since the call, and behind a balancer only one request is sure to meet one node.
-        List<JsonNode> replies = askTogether(List.of(
-                RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, atUnknownBlock(call.method())));
+        List<JsonNode> replies = askTogether(
+                List.of(RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, atUnknownBlock(call.method())));
         if (!replies.get(0).hasNonNull("result")) {
             if (tip.height() - block.height() < RECENT_BLOCKS) {
                 throw noAnswer();
@@ -115,7 +115,8 @@ final class NodeCalls {
         }
         CallOutcome again = outcomeOf(replies.get(1));
         // Some providers deal even a batch among their nodes.
-        if (!again.ofTip() && MissingBlock.isSaidBy(again.value(), replies.get(2).path("error"))) {
+        if (!again.ofTip()
+                && MissingBlock.isSaidBy(again.value(), replies.get(2).path("error"))) {
             throw noAnswer();
         }
         return again;
@@ -137,7 +138,8 @@ final class NodeCalls {
         boolean whole = batch.stream().allMatch(each -> each.reply().isPresent());
         List<JsonNode> replies = new ArrayList<>();
         for (int i = 0; i < calls.size(); i++) {
-            replies.add((whole ? batch.get(i) : ask(calls.get(i), PATIENCE)).reply().orElseThrow(NodeCalls::noAnswer));
+            replies.add(
+                    (whole ? batch.get(i) : ask(calls.get(i), PATIENCE)).reply().orElseThrow(NodeCalls::noAnswer));
         }
         return replies;
     }

@@ -1,10 +1,9 @@
 package tipfleet.serving.upstream;
 
-import tipfleet.serving.api.RpcHandler;
-import java.math.BigInteger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.Request;
 import tipfleet.serving.rpc.Request.Call;
@@ -84,7 +84,8 @@ final class SplitRequest {
     }
 
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {
-        ReplicaReplies local = forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
+        ReplicaReplies local =
+                forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
         boolean sends = steps.stream().anyMatch(SplitRequest::isSend);
         ResponseBody body = new ResponseBody(local, memory);
         // A sender's transactions must reach the node in the order of their nonces.
@@ -97,7 +98,8 @@ final class SplitRequest {
 
     /** A full block's hashes are 7 MB, and would be read for nothing. */
     private String position() {
-        BigInteger places = blockLookUps.values().stream().map(BigInteger.ZERO::setBit).reduce(BigInteger.ZERO, BigInteger::or);
+        BigInteger places =
+                blockLookUps.values().stream().map(BigInteger.ZERO::setBit).reduce(BigInteger.ZERO, BigInteger::or);
         return blockLookUps.isEmpty() ? "" : RpcHandler.NAMES_ONLY + places.toString(16);
     }
 

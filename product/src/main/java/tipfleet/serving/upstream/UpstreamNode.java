@@ -1,14 +1,14 @@
 package tipfleet.serving.upstream;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
@@ -77,7 +77,9 @@ final class UpstreamNode implements AutoCloseable {
                 // A node that takes no batches has not failed.
                 return Collections.nCopies(calls.size(), NodeReply.NOT_TAKEN);
             }
-            return IntStream.range(0, calls.size()).mapToObj(place -> reply(response, place)).toList();
+            return IntStream.range(0, calls.size())
+                    .mapToObj(place -> reply(response, place))
+                    .toList();
         } catch (AnswerTooLargeException e) {
             ObjectNode reply = JsonNodeFactory.instance.objectNode();
             reply.putObject("error").put("code", TOO_LARGE).put("message", TOO_LARGE_MESSAGE);

@@ -1,8 +1,5 @@
 package tipfleet.storage.build;
 
-import tipfleet.storage.catalog.FleetStanding;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,11 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.FleetStanding;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryPressure;
 import tipfleet.storage.duty.HistoryTiming;

@@ -160,8 +160,8 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         int alike = 0;
         for (int end = 1; end <= runs.size(); end++) {
             SizedRun last = runs.get(end - 1);
-            boolean follows = end > 1
-                    && runs.get(end - 2).run().last() + 1 == last.run().first();
+            boolean follows =
+                    end > 1 && runs.get(end - 2).run().last() + 1 == last.run().first();
             gapless = follows ? gapless + 1 : 1;
             alike = last.level() == level ? Math.min(alike + 1, gapless) : 0;
             if (alike == inputCount(kind)) {

@@ -59,7 +59,10 @@ final class TotalsMerges {
                 ready &= follows(end) && !cell(first(end), narrower).equals(cell(first(end - 1), narrower));
             }
             long last = runs.get(end - 1).run().last();
-            if (ready && end - start > 1 && last <= highest && !cell(last + 1, width).equals(cell)) {
+            if (ready
+                    && end - start > 1
+                    && last <= highest
+                    && !cell(last + 1, width).equals(cell)) {
                 return runs.subList(start, end);
             }
         }

@@ -124,8 +124,7 @@ class HistoryQueueTest {
 
     private Caller ask(String target, long arrivedNanos, InetAddress client) {
         var route = (Route.Gated) Router.route(HttpMethod.GET, target);
-        var call = new Call(
-                route, target, "", Bytes.EMPTY, client, CallDeadline.since(arrivedNanos));
+        var call = new Call(route, target, "", Bytes.EMPTY, client, CallDeadline.since(arrivedNanos));
         var caller = new Caller();
         loop.submit(() -> {
                     try (var pin = replica.gate.pin()) {

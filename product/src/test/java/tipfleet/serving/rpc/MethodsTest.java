@@ -1,6 +1,5 @@
 package tipfleet.serving.rpc;
 
-import tipfleet.serving.api.RpcHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.rpc.RpcFixture.ALICE;
 import static tipfleet.serving.rpc.RpcFixture.BOB;
@@ -18,6 +17,7 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.serving.api.RpcHandler;
 import tools.jackson.databind.JsonNode;
 
 class MethodsTest {
@@ -67,15 +67,17 @@ class MethodsTest {
 
     @Test
     void aGatewaysLookUpOfABlockReadsNoTransactionAndAClientsEqualCallStaysWhole() {
-        String call = RpcFixture.request("eth_getBlockByNumber", "'0x65', false");
+        String call = RpcFixture.request("eth_getBlockByNumber", "'0x64', false");
         JsonNode whole = rpc.reply(call);
         int readsOfOne = rpc.reads.getAndSet(0);
 
         byte[] batch = RpcFixture.bytes("[" + call + "," + call + "]").array();
-        JsonNode replies = RpcFixture.JSON.readTree(rpc.post(batch, RpcHandler.NAMES_ONLY + 2).body());
+        JsonNode replies = RpcFixture.JSON.readTree(
+                rpc.post(batch, RpcHandler.NAMES_ONLY + 2).body());
 
         assertThat(replies.get(0)).isEqualTo(whole);
-        assertThat(replies.at("/1/result")).isEqualTo(whole.get("result").asObject().retain("number", "hash"));
+        assertThat(replies.at("/1/result"))
+                .isEqualTo(whole.get("result").asObject().retain("number", "hash"));
         assertThat(rpc.reads.get()).isPositive().isEqualTo(readsOfOne);
     }
 

@@ -1,6 +1,5 @@
 package tipfleet.serving.rpc;
 
-import tipfleet.serving.api.Route;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.storage.blockfile.BlockMember;
 import tools.jackson.core.StreamReadFeature;
@@ -115,7 +115,12 @@ public final class RpcFixture {
     Reply post(byte[] body, String position) {
         // JSON-RPC reads only the marks from the tip; the block is the snapshot's.
         Tip tip = new Tip(1, null, 0, marks);
-        return new JsonRpc().answer(Route.Rpc.UNPARSED, body, position, new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
+        return new JsonRpc()
+                .answer(
+                        Route.Rpc.UNPARSED,
+                        body,
+                        position,
+                        new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
     }
 
     Reply post(String body) {

@@ -160,7 +160,8 @@ class SplitRequestTest {
         server.status = () -> calls.incrementAndGet() == 2 ? 400 : 200;
         failCalls(-32000, "out of gas");
 
-        assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue()).isEqualTo("out of gas");
+        assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue())
+                .isEqualTo("out of gas");
     }
 
     @Test

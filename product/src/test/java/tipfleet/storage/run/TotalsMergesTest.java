@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.index.Indexes;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.index.Indexes;
 
 class TotalsMergesTest {
     private static final MergePlanner PLANNER = new MergePlanner(RunPolicy.DEFAULT, true, true, true, _ -> null);
@@ -26,7 +26,8 @@ class TotalsMergesTest {
         assertThat(catalog.runs(Indexes.TOTALS)).hasSizeLessThan(32).allSatisfy(each -> {
             // A run may reach a segment beyond its cell.
             long length = each.run().last() - each.run().first() - 64;
-            assertThat(length).isLessThan(Math.max(256, catalog.topHeight() - each.run().last()));
+            assertThat(length)
+                    .isLessThan(Math.max(256, catalog.topHeight() - each.run().last()));
         });
         assertThat(Gap.of(Indexes.TOTALS, catalog)).isEmpty();
     }
@@ -45,7 +46,9 @@ class TotalsMergesTest {
             long first = catalog.topHeight() + 1;
             long last = first + lengths.nextInt(31, 64);
             var top = new Settled(
-                    last, EncodedBlock.of(blocks.block(last, new Hash(0, 0, 0, 0), 0)).info(), false);
+                    last,
+                    EncodedBlock.of(blocks.block(last, new Hash(0, 0, 0, 0), 0)).info(),
+                    false);
             var cut = new SizedRun(new SortedRun(Indexes.TOTALS, first, last, first, 0), 0, 100);
             catalog = catalog.join(new Catalog(0, null, top, List.of(cut)));
             catalog = segment % mergeEvery == 0 ? merged(catalog) : catalog;

@@ -1,7 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.duty.Duties;
-import tipfleet.protocol.chain.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,12 +16,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.backup.HistoryCopy;
 import tipfleet.backup.Recheck;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.duty.Duties;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
