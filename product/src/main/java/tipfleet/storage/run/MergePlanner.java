@@ -44,7 +44,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         List<SizedRun> merges = new ArrayList<>();
         for (int level = 0; level < PERIOD_LEVEL; level++) {
             for (Index kind : policy.indexes().known()) {
-                plan(kind, inputs(mergeable(catalog, kind, level), kind, level, catalog), level + 1)
+                plan(kind, inputs(mergeable(catalog, kind, level), kind, level), level + 1)
                         .ifPresent(merges::add);
             }
         }
@@ -64,7 +64,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
             List<SizedRun> ready = mergeable(catalog, kind, PERIOD_LEVEL).stream()
                     .filter(each -> !folding || catalog.isFolded(each.run()))
                     .toList();
-            plan(kind, inputs(ready, kind, PERIOD_LEVEL, catalog), RunPolicy.HIGHEST_LEVEL)
+            plan(kind, inputs(ready, kind, PERIOD_LEVEL), RunPolicy.HIGHEST_LEVEL)
                     .ifPresent(merges::add);
             plan(kind, ready.stream().filter(this::isOutdated).limit(1).toList(), RunPolicy.HIGHEST_LEVEL)
                     .ifPresent(merges::add);
@@ -152,7 +152,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
     }
 
     /** The oldest runs of that level that follow each other. A merge across a gap would claim heights that it has nothing of. */
-    private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level, Catalog catalog) {
+    private List<SizedRun> inputs(List<SizedRun> runs, Index kind, int level) {
         if (kind.equals(Indexes.TOTALS)) {
             return List.of();
         }
