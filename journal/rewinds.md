@@ -34,7 +34,7 @@ F is the last block that both branches share.
 
 ## What the model leaves out
 
-It has one log, one feed, one replica and one rewind, and an archive that never goes back. It says nothing of runs that span F, of the log's pages, of streams, or of a second fork during the crossing. Posts are refused until the crossing ends.
+It has one log, one replica and one rewind, and an archive that never goes back. It runs with one feed and a coordinator that goes back, or with two rival publishers whose feeds fail, but not with both. It says nothing of runs that span F, of the log's pages, of streams, or of a second fork during the crossing. Posts are refused until the crossing ends.
 
 `scripts/simulate rewinds` runs the real log, leader and replica sessions through two rewinds a seed, with faults, old disks and late requests. `DeepForkIT` and `chaos --deep-forks` use real processes.
 

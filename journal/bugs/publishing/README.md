@@ -11,6 +11,8 @@
 - [An operator's permit took a branch that the ledger had left](permit-takes-left-branch.md)
 - [A rewind's last post could get the 409 of an old check](stale-check-refuses-branch.md)
 - [Polls at one feed hid a burst's next post there](polls-hide-next-post.md)
+- [A rewind's first 2 s were refused as `coordinator_unreachable`](rewind-begins-with-wrong-refusal.md)
+- [A return to the tip that a rewind left was not followed, or lost its marks](return-to-left-tip.md)
 - [A block that had got 202 was lost with its feed's disk, and `publish` did not post it again](accepted-block-lost.md)
 - [`publish -` ended a branch while its next block was half read](branch-cut-while-block-arrives.md)
 - [`finalized` fell at a fork, and the shorter deposit recipe credited deposits twice](finalized-goes-back.md)

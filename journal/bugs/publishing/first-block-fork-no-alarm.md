@@ -7,6 +7,6 @@ Found by a model that tested the clients. While no block was final, a rival of t
 
 **Fix.** A block at the height of the first, or of its parent, cannot be on the fleet's chain. Its post raises the alarm, unless its `after` names another head.
 
-**What remains.** A lower block may be a true ancestor, as when two publishers start at different heights. It raises the alarm only with `current=true`, until a block is final.
+**What remains.** A lower block may be a true ancestor, as when two publishers start at different heights. The fleet has no hash below its first block's parent, so nothing can tell it from a fork. It gets `before_first_block`, and a true fork raises the alarm once its publisher reaches that parent's height.
 
 **Test.** `PostHistoryTest.aRivalOfTheFirstBlockOrOfItsParentRaisesTheAlarmUnlessItIsLate`.

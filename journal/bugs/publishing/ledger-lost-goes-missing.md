@@ -12,7 +12,7 @@ Found by a model that followed up a doubt: does the alarm outlast restarts? It i
 **Cost.** If one of a restarted follower's nodes is away, a false alarm lasts until the next block. The first answers from a new tip may still have the header, until every replica has heard of its start.
 
 **What stays.** An alarm outlasts the follower that raised it, until the next block or a report that the head is good. A standby whose node is on the head does not end it. It cannot tell
-whether the dead follower's node or its own was the stuck one, and a false alarm costs less than a missing one. If the follower is dead and most of the coordinator's disks are lost too, nobody raises the alarm again.
+whether the dead follower's node or its own was the stuck one, and a false alarm costs less than a missing one. So that is among the limits of the promises. The alarm now also [outlasts a restore](recovery-forgets-ledger-lost.md).
 
 **Tests.** `ThroughGatewayTest.theVeryFirstAnswersOfAReplicaAndOfANewGatewaySayThatTheLedgerIsLost`, `PostHistoryTest.theAlarmOutlastsStagedBlocksAndEndsWithANewHead`,
 `theLedgerStaysLostUntilTheDeadBranchIsNoLongerServed` and the two after it, `BranchChoiceTest.afterARestartAnAlarmStandsUntilEveryNodeHasAnsweredAndNoneIsElsewhere` and `FeedIT.aReportedAlarmOutlastsItsPublisherAndEveryProcessOfTheFleet`.

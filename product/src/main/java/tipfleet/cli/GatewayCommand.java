@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,8 +145,9 @@ final class GatewayCommand implements Callable<Integer> {
             var extensions = new Gateway.Extensions(
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
                     List.of(new WebSocketUpgrade()));
-            Gateway gateway =
-                    open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group, System::nanoTime));
+            AtomicBoolean rewinding = new AtomicBoolean();
+            Gateway gateway = open.add(new Gateway(
+                    settings, network, TipProofs.of(polls, rewinding::get), extensions, group, System::nanoTime));
             open.add(
                     list != null
                             ? follow(list, gateway)
@@ -158,10 +160,15 @@ final class GatewayCommand implements Callable<Integer> {
                                     gateway::setStretch));
             MergedPolls merged = open.add(new MergedPolls(
                     network, polls, Role.GATEWAY, UUID.randomUUID().toString()));
-            open.add(RosterLinks.start(network, group.next(), seats, roster -> {
-                gateway.setRoster(roster);
-                merged.rosterChanged(roster);
-            }));
+            open.add(RosterLinks.start(
+                    network,
+                    group.next(),
+                    seats,
+                    roster -> {
+                        gateway.setRoster(roster);
+                        merged.rosterChanged(roster);
+                    },
+                    rewinding::set));
             LOG.info("listening at http://{}:{}", host, gateway.port());
             return open;
         });

@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.fleet.Child;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.ethereum.Quantity;
@@ -140,15 +142,16 @@ class FollowerRewindIT extends FollowerFixture {
         assertThat(follower.output()).doesNotContain("The fleet rewinds");
     }
 
-    @Test
-    void aReturnToALongBranchThatWasServedIsFollowed() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReturnToALongBranchThatWasServedIsFollowed(int newBlocks) throws Exception {
         Anvil twin = startWithShortRival(45);
         follow();
         answers().awaitTip();
         proxy.script = twin::answer;
         new FleetAnswers(answers().url(), twin, random).awaitTip();
 
-        anvil.mine(1, random);
+        anvil.mine(newBlocks, random);
         proxy.script = anvil::answer;
 
         answers().assertCatchesUp();

@@ -61,7 +61,13 @@ class ModelCheckTest {
     @ParameterizedTest
     @EnumSource
     void theDesignOfRewinds(RewindModel.Flaw flaw) {
-        check("rewinds, " + flaw, flaw == RewindModel.Flaw.NONE, new RewindModel(flaw));
+        int publishers = flaw == RewindModel.Flaw.RIVALS_CHECK_COUNTS ? 2 : 1;
+        check("rewinds, " + flaw, flaw == RewindModel.Flaw.NONE, new RewindModel(flaw, publishers));
+    }
+
+    @Test
+    void theDesignOfRewindsWithRivalPublishers() {
+        check("rewinds, two publishers", true, new RewindModel(RewindModel.Flaw.NONE, 2));
     }
 
     @ParameterizedTest

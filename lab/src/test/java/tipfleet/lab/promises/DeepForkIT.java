@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +119,53 @@ class DeepForkIT {
         fleet.restart(fleet.feed());
         publish(left.ancestor(20), shorter);
         assertRight(shorter);
+    }
+
+    @Test
+    void aReturnToExactlyTheOldTipEndsALostLedgerThatOutlastedARestore() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        Block left = ledger.after(fleet.publishBranch(ledger, shared, 20));
+        fleet.offer("?wait=tip&safe=" + left.parent().height(), left);
+        Block taken = grow(shared, 22);
+        Set<String> refusals = ConcurrentHashMap.newKeySet();
+        try (var _ = noteRefusals("replica-0", refusals);
+                var _ = noteRefusals(fleet.ids("gateway").getFirst(), refusals)) {
+            publish(shared, taken);
+        }
+        assertThat(refusals).contains("rewinding").doesNotContain("coordinator_unreachable");
+
+        fleet.offer("?current=true&after=" + taken.hash(), left);
+        try (ObjectStore archive = new FolderStore(fleet.directory().resolve("archive"))) {
+            UpFleet.eventually(() -> ArchiveRecords.newestChain(archive), chain -> chain.headAlarm() != null);
+        }
+        fleet.ids().forEach(fleet::kill);
+        fleet.restoreFromTheArchive();
+        UpFleet.eventually(
+                () -> Http.get(fleet.url("replica-0").resolve("/v1/tip")).at("/error/code"), "ledger_lost"::equals);
+
+        String order = UpFleet.eventually(
+                        () -> Http.send(fleet.authorized(fleet.feed(), "/v1/ledger")), view -> view.status() == 200)
+                .at("/headOrder");
+        Http returned =
+                fleet.offer("?rewind=true&current=true&wait=tip&after=" + taken.hash() + "&afterOrder=" + order, left);
+        assertThat(returned.at("/status")).isEqualTo("tip");
+        assertRight(left);
+        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash"))
+                .isEqualTo(left.parent().hash());
+        assertRight(fleet.publishBranch(ledger, left, 1));
+    }
+
+    private BackgroundLoop noteRefusals(String node, Set<String> codes) {
+        fleet.query(node, "/v1/tip");
+        return new BackgroundLoop(node, () -> {
+            try {
+                codes.add(Http.get(fleet.url(node).resolve("/v1/tip")).at("/error/code"));
+            } catch (IOException e) {
+                codes.add(e.toString());
+            }
+            return Duration.ofMillis(5);
+        });
     }
 
     @Test

@@ -97,6 +97,7 @@ final class DeepBlocks {
             Hash hash = file.info().hash();
             unserved.put(hash, archive.stage(file, mark, TIMEOUT));
             stored.put(hash, mark);
+            marks.remove(hash, Finality.NONE);
             sought.found(hash);
         });
     }
@@ -159,10 +160,16 @@ final class DeepBlocks {
             if (chain.findStaged(block.hash()) != null || chain.find(block.hash()) != null) {
                 return chain.finalityOf(block.hash());
             }
+            Finality served = chain.marksOfLeftTip(block.hash());
+            if (served != null) {
+                return served;
+            }
             if (!marks.containsKey(block.hash())) {
-                archive.stagedMark(block.hash(), block.digest(), TIMEOUT)
-                        .filter(mark -> !mark.unconfirmed())
-                        .ifPresent(mark -> marks.put(block.hash(), mark.finality()));
+                StagedMark mark = archive.stagedMark(block.hash(), block.digest(), TIMEOUT)
+                        .orElse(StagedMark.PLAIN);
+                if (!mark.unconfirmed()) {
+                    marks.put(block.hash(), mark.finality());
+                }
             }
             Finality first = marks.getOrDefault(block.hash(), Finality.NONE);
             return first.equals(Finality.NONE) && block.equals(line.getLast()) ? given : first;

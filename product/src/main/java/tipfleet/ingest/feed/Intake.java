@@ -125,6 +125,11 @@ final class Intake {
                 .filter(block -> block.standing() == Standing.UNSERVED)
                 .map(Prepared::encoded)
                 .toList();
+        BlockInfo end = known.getLast();
+        if (rewind == null && query.rewind() && placement.current() && chain.canRewindBackTo(end.hash())) {
+            return new Accepted(
+                    known, rewinds.accept(List.of(blocks.getLast().encoded()), query, chain, arrival), false);
+        }
         if (rewind == null
                 && chain.tip() != null
                 && blocks.getLast().standing() == Standing.UNSERVED

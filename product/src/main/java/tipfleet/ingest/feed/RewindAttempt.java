@@ -66,7 +66,7 @@ final class RewindAttempt {
     boolean isDone(Chain chain) {
         if (chain.rewind() != null && !chain.rewind().end().equals(end)) {
             throw PostRefusals.rewinding();
-        } else if (chain.rewind() != null || chain.served().contains(end)) {
+        } else if (chain.rewind() != null || (chain.served().contains(end) && !chain.canRewindBackTo(end.hash()))) {
             return true;
         } else if (!chain.isHead(blocks.head())) {
             throw PostRefusals.of(Verdict.HEAD_MOVED, end, chain);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Hash;
 
@@ -46,6 +47,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param logHash that of the whole settled log. It is null below {@link FeatureLevel#ONE}, and until an upgraded fleet's replicas have given it
  * @param past what every block that becomes the tip for the first time has below it
  * @param rewind the one that is under way
+ * @param headAlarm a copy of the log's word that the ledger has left the head, for a recovery that has only a chain; or null
  */
 public record Chain(
         long version,
@@ -64,7 +66,8 @@ public record Chain(
         @Nullable LogHash logHash,
         @Nullable ImportedPast past,
         @Nullable Rewind rewind,
-        @Nullable RewindPermit rewindPermit) {
+        @Nullable RewindPermit rewindPermit,
+        @Nullable LedgerStatus headAlarm) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -98,6 +101,46 @@ public record Chain(
         lineage = List.copyOf(lineage);
         restores = List.copyOf(restores);
         dropped = List.copyOf(dropped);
+    }
+
+    /** A chain with no alarm. */
+    public Chain(
+            long version,
+            @Nullable Root root,
+            List<Registered> blocks,
+            List<Staged> staged,
+            @Nullable Tip tip,
+            long lastFork,
+            long settledCount,
+            List<Settled> recentSettled,
+            List<Dropped> dropped,
+            List<GenerationStart> lineage,
+            List<Long> restores,
+            int level,
+            @Nullable Hash provisional,
+            @Nullable LogHash logHash,
+            @Nullable ImportedPast past,
+            @Nullable Rewind rewind,
+            @Nullable RewindPermit rewindPermit) {
+        this(
+                version,
+                root,
+                blocks,
+                staged,
+                tip,
+                lastFork,
+                settledCount,
+                recentSettled,
+                dropped,
+                lineage,
+                restores,
+                level,
+                provisional,
+                logHash,
+                past,
+                rewind,
+                rewindPermit,
+                null);
     }
 
     /** A chain that has dropped nothing, and has no lineage. */
@@ -149,6 +192,27 @@ public record Chain(
         return lineage.stream()
                 .flatMap(start -> Stream.ofNullable(start.rewound()))
                 .toList();
+    }
+
+    /** The marks that the tip which the last rewind left was served with, if it is that block. */
+    public @Nullable Finality marksOfLeftTip(Hash block) {
+        Rewound.LeftTip left = rewinds().isEmpty() ? null : rewinds().getLast().left();
+        return left != null && left.block().equals(block) ? left.marks() : null;
+    }
+
+    /**
+     * Whether a rewind may end on a block that has been served. It may on the tip that the last one left, which has no served descendant, if
+     * that would get the same marks again.
+     */
+    public boolean canRewindBackTo(Hash block) {
+        Finality first = marksOfLeftTip(block);
+        if (first == null || tip == null) {
+            return false;
+        }
+        Finality base =
+                tip.finality().rewoundTo(rewinds().getLast().base().block().height(), first);
+        return first.equals(
+                first.inheriting(base).finalizedAtLeast(base.finalized()).with(past));
     }
 
     /** Whether that entry of the settled log is a block that a rewind gave up. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Hash;
 
 /** A mutable copy of a {@link Chain}, in which one change is made. What each event does is part of the log's format. */
@@ -36,6 +37,7 @@ final class ChainDraft {
     private @Nullable ImportedPast past;
     private @Nullable Rewind rewind;
     private @Nullable RewindPermit rewindPermit;
+    private @Nullable LedgerStatus headAlarm;
 
     ChainDraft(Chain chain) {
         before = chain;
@@ -56,6 +58,7 @@ final class ChainDraft {
         past = chain.past();
         rewind = chain.rewind();
         rewindPermit = chain.rewindPermit();
+        headAlarm = chain.headAlarm();
     }
 
     Chain build() {
@@ -76,7 +79,8 @@ final class ChainDraft {
                 logHash,
                 past,
                 rewind,
-                rewindPermit);
+                rewindPermit,
+                headAlarm);
     }
 
     Chain apply(ChainEvent event) {
@@ -93,10 +97,12 @@ final class ChainDraft {
             case ChainEvent.LogHashed(LogHash hash) -> logHash = hash;
             case ChainEvent.PastImported(ImportedPast imported) -> past = imported;
             case ChainEvent.RewindPermitted(RewindPermit permit) -> rewindPermit = permit;
+            case ChainEvent.AlarmCopied copy -> headAlarm = copy.alarm();
             case ChainEvent.Frozen(Rewind committed) -> {
                 rewind = committed;
                 rewindPermit = null;
                 provisional = null;
+                headAlarm = null;
             }
             case ChainEvent.BlocksAbandoned(long _, List<BlockInfo> abandoned) -> {
                 recentSettled = new ArrayList<>(recentSettled);
@@ -114,6 +120,9 @@ final class ChainDraft {
         Rewind frozen = Objects.requireNonNull(rewind);
         BlockInfo base = frozen.base();
         Finality marks = Objects.requireNonNull(tip).finality().rewoundTo(base.height(), frozen.marks());
+        Rewound.LeftTip left = level < FeatureLevel.TWO
+                ? null
+                : new Rewound.LeftTip(tip.block().hash(), tip.finality());
         settledCount = kept.count();
         logHash = kept.hash();
         recentSettled = new ArrayList<>(kept.recent());
@@ -134,7 +143,8 @@ final class ChainDraft {
                 logHash,
                 settledCount + frozen.abandoned(),
                 firstGivenUp,
-                RewindRules.passedFinalized(before, base));
+                RewindRules.passedFinalized(before, base),
+                left);
     }
 
     private void extend(List<BlockInfo> line, Iterator<Finality> given) {
@@ -180,6 +190,7 @@ final class ChainDraft {
         blocks.add(new Registered(block, version, false, false, finality, null));
         staged.removeIf(entry -> run.contains(entry) || entry.hash().equals(block.hash()));
         provisional = null;
+        headAlarm = null;
         rewindPermit = null;
         if (before.forks(block)) {
             lastFork = version;
@@ -212,6 +223,7 @@ final class ChainDraft {
             return placed;
         });
         provisional = null;
+        headAlarm = null;
         lastFork = version;
         forgetDeadBlocks(before.inTree(block).block());
     }

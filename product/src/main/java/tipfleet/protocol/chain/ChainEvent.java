@@ -2,6 +2,7 @@ package tipfleet.protocol.chain;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Hash;
 
 /** One step of a {@link Chain}. Copies that apply the same events in the same order are equal. */
@@ -26,6 +27,8 @@ public sealed interface ChainEvent {
     record PastImported(ImportedPast past) implements ChainEvent {}
 
     record RewindPermitted(RewindPermit permit) implements ChainEvent {}
+
+    record AlarmCopied(@Nullable LedgerStatus alarm) implements ChainEvent {}
 
     /** The chain waits for the next generation, which carries the rewind out. */
     record Frozen(Rewind rewind) implements ChainEvent {}

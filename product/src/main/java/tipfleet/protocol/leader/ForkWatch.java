@@ -13,6 +13,7 @@ final class ForkWatch {
     private final Effects effects;
 
     private long nextWarningAt = Timing.LONG_AGO;
+    private boolean copying;
 
     ForkWatch(long term, Replay log, Effects effects) {
         this.term = term;
@@ -24,6 +25,14 @@ final class ForkWatch {
     void offered(PostNews.Fork fork, long now) {
         if (now - fork.ageNanos() >= log.headConfirmedAt() && log.state().isNews(fork.offer())) {
             effects.propose(term, new Command.OfferFork(fork.offer()));
+        }
+    }
+
+    void committed(Command command) {
+        copying &= !(command instanceof Command.CopyAlarm);
+        if (!copying && log.state().chainLacksAlarm()) {
+            copying = true;
+            effects.propose(term, new Command.CopyAlarm(term));
         }
     }
 

@@ -158,19 +158,21 @@ final class Leader {
         } else if (log.chain().provisional() == null) {
             branchTimer.reset();
         }
+        forkWatch.committed(command);
         switch (command) {
             case Command.RegisterBlock _, Command.EndBranch _ when advanced -> blockRegistered(now);
             case Command.BeginRewind _ when advanced && log.chain().rewind() == null -> blockRegistered(now);
             case Command.ChooseTip choice when choice.term() == term -> choiceCommitted(advanced, now);
             case Command.StartTip start when start.term() == term -> startCommitted(now);
             case Command.ChangeRoster batch when batch.term() == term -> rosterLog.committed();
-            case Command.RaiseLevel _, Command.ImportPast _
+            case Command.RaiseLevel _, Command.ImportPast _, Command.CopyAlarm _
             when advanced -> {
                 // No tip may follow for long, and whoever reads the archive meanwhile must know.
                 tipChange.writeRecord(now);
                 tellReplicas(now);
             }
-            case Command.AdoptLogHash _, Command.PermitRewind _ when advanced -> tellReplicas(now);
+            case Command.AdoptLogHash _, Command.PermitRewind _, Command.BeginRewind _
+            when advanced -> tellReplicas(now);
             case Command.ContinueRewind more
             when more.term() == term -> {
                 crossing.committed(more.step(), now);

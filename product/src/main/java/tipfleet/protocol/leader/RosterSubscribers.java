@@ -1,6 +1,7 @@
 package tipfleet.protocol.leader;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.roster.RosterUpdate;
@@ -9,6 +10,7 @@ import tipfleet.protocol.roster.RosterUpdate;
 final class RosterSubscribers {
     private final Replay log;
     private final Map<Outbox<RosterUpdate>, Long> versions = new LinkedHashMap<>();
+    private boolean wasRewinding;
 
     RosterSubscribers(Replay log) {
         this.log = log;
@@ -24,12 +26,16 @@ final class RosterSubscribers {
 
     void advance() {
         versions.replaceAll(this::update);
+        wasRewinding = log.chain().rewind() != null;
     }
 
     private long update(Outbox<RosterUpdate> link, long version) {
         RosterUpdate update = log.state().roster().since(version);
+        boolean rewinding = log.chain().rewind() != null;
         if (update != null) {
-            link.send(update);
+            link.send(new RosterUpdate(update.fromVersion(), update.toVersion(), update.changes(), rewinding));
+        } else if (rewinding != wasRewinding) {
+            link.send(new RosterUpdate(version, version, List.of(), rewinding));
         }
         return log.state().roster().version();
     }

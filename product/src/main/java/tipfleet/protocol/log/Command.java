@@ -96,6 +96,9 @@ public sealed interface Command {
     /** Warns clients, if the tip has still not followed the fork with that block. */
     record WarnOfFork(long term, Hash block) implements Command {}
 
+    /** Copies the alarm on the head into the chain, which the archive and the replicas keep too. */
+    record CopyAlarm(long term) implements Command {}
+
     /** Notes whether a publisher reports on itself, so that a later leader misses its reports too. */
     record ExpectReports(long term, boolean expected) implements Command {}
 

@@ -156,6 +156,10 @@ public final class ReplicatedState {
                         () -> burstFeeds = note.feeds());
             case Command.OfferFork(ForkOffer offer) -> applyIf(isNews(offer), () -> offeredFork = offer.block());
             case Command.WarnOfFork warning -> warn(warning);
+            case Command.CopyAlarm copy ->
+                copy.term() == term && chainLacksAlarm()
+                        ? advance(new ChainEvent.AlarmCopied(headAlarm()))
+                        : new Outcome.Ignored();
             case Command.ExpectReports note -> applyIf(note.term() == term, () -> expectsReports = note.expected());
             case Command.ChooseTip choice -> isCurrent(choice) ? advance(choice.move()) : new Outcome.Ignored();
             case Command.StartTip start -> applyIf(start.term() == term && start.epoch() == chain.epoch(), this::start);
@@ -268,6 +272,15 @@ public final class ReplicatedState {
         return LedgerStatus.of(isAlarmed(), lost);
     }
 
+    /** Whether the chain's copy of the alarm is out of date. */
+    public boolean chainLacksAlarm() {
+        return chain.level() >= FeatureLevel.TWO && chain.rewind() == null && chain.headAlarm() != headAlarm();
+    }
+
+    private @Nullable LedgerStatus headAlarm() {
+        return tooDeepFork == null ? null : ledgerStatus();
+    }
+
     /** A new head ends the alarm, but the dead branch is served until the replicas have the new one. */
     private boolean isAlarmed() {
         return tooDeepFork != null || leavesDeadBranch;
@@ -325,6 +338,9 @@ public final class ReplicatedState {
         if (generation > Terms.generation(term)) {
             tooDeepFork = chain.rewind() == null ? tooDeepFork : null;
             offeredFork = chain.rewind() == null ? offeredFork : null;
+            if (tooDeepFork == null && chain.headAlarm() != null) {
+                leave(chain.headBranch().getLast().block(), chain.headAlarm() == LedgerStatus.LOST);
+            }
             chain = chain.inGeneration(generation);
             roster.beginGeneration(generation);
         }

@@ -23,16 +23,26 @@ public final class RosterLinks implements AutoCloseable {
     private final Map<Outbox<Boolean>, Roster> copies = new HashMap<>();
     private final Consumer<Roster> listener;
     private final CoordinatorLinks links;
+    private final Map<Outbox<Boolean>, Boolean> rewinding = new HashMap<>();
+    private final Consumer<Boolean> rewinds;
     private long shownVersion;
 
-    private RosterLinks(Network network, EventLoop loop, Seats seats, Consumer<Roster> listener) {
+    private RosterLinks(
+            Network network, EventLoop loop, Seats seats, Consumer<Roster> listener, Consumer<Boolean> rewinds) {
         this.listener = listener;
-        this.links = new CoordinatorLinks(network, loop, seats, SERVICE, link -> {}, this::updated, copies::remove);
+        this.rewinds = rewinds;
+        this.links = new CoordinatorLinks(network, loop, seats, SERVICE, link -> {}, this::updated, this::closed);
     }
 
     /** The listener runs on the loop with each new roster, and must not block. The last one stands during an outage. */
     public static RosterLinks start(Network network, EventLoop loop, Seats seats, Consumer<Roster> listener) {
-        return new RosterLinks(network, loop, seats, listener);
+        return start(network, loop, seats, listener, _ -> {});
+    }
+
+    /** The second listener hears likewise whether any linked node knows of a rewind that is under way. */
+    public static RosterLinks start(
+            Network network, EventLoop loop, Seats seats, Consumer<Roster> listener, Consumer<Boolean> rewinds) {
+        return new RosterLinks(network, loop, seats, listener, rewinds);
     }
 
     @Override
@@ -40,7 +50,15 @@ public final class RosterLinks implements AutoCloseable {
         links.close();
     }
 
+    private void closed(Outbox<Boolean> node) {
+        copies.remove(node);
+        rewinding.remove(node);
+        rewinds.accept(rewinding.containsValue(true));
+    }
+
     private void updated(Outbox<Boolean> node, RosterUpdate update) {
+        rewinding.put(node, update.rewinding());
+        rewinds.accept(rewinding.containsValue(true));
         copies.put(node, copies.getOrDefault(node, Roster.EMPTY).apply(update));
         Roster newest = copies.values().stream()
                 .max(Comparator.comparingLong(Roster::version))

@@ -1,6 +1,8 @@
 package tipfleet.serving.gateway;
 
+import java.util.function.BooleanSupplier;
 import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.TipPolls;
 
 /** What a gateway needs of {@link TipPolls}, whose methods these are. */
@@ -11,7 +13,8 @@ public interface TipProofs {
 
     void onResult(Runnable listener);
 
-    static TipProofs of(TipPolls polls) {
+    /** No poll is answered while a rewind founds its generation, so one that fails then says so. */
+    static TipProofs of(TipPolls polls, BooleanSupplier rewinding) {
         return new TipProofs() {
 
             @Override
@@ -21,7 +24,10 @@ public interface TipProofs {
 
             @Override
             public PollResult latest() {
-                return polls.latest();
+                PollResult result = polls.latest();
+                return result.tip() == null && rewinding.getAsBoolean()
+                        ? new PollResult(result.poll(), TipId.rewinding(0))
+                        : result;
             }
 
             @Override

@@ -57,6 +57,7 @@ final class Gate implements TipGate {
     private volatile View view = new View(ServingState.AT_START, FeatureLevel.BASE, List.of());
     private volatile Chain newest = Chain.EMPTY;
     private volatile @Nullable Refused closedFor;
+    private volatile boolean startedForRewind;
     private volatile long generation;
     private long highestHeight = -1;
 
@@ -131,6 +132,11 @@ final class Gate implements TipGate {
         return why;
     }
 
+    /** The replica has started again in order to follow a rewind, and has no chain yet. */
+    void followsRewind() {
+        startedForRewind = true;
+    }
+
     ServingState standing() {
         return view.standing();
     }
@@ -190,13 +196,19 @@ final class Gate implements TipGate {
         return chain;
     }
 
+    private boolean isRewinding() {
+        Chain chain = newest;
+        return chain.version() == 0 ? startedForRewind : chain.rewind() != null;
+    }
+
     private Admission admission(Confirmation decision) {
         Refused closed = closedFor;
         if (closed != null) {
             return closed;
         }
         return switch (decision) {
-            case Refusal reason -> refused(reason);
+            // A rewind ends the generation, and no node answers until the next has been founded.
+            case Refusal reason -> refused(reason == Refusal.CUT_OFF && isRewinding() ? Refusal.REWINDING : reason);
             case Confirmation.Confirmed(Tip tip) -> {
                 Admitted admitted = view.retain(tip.epoch(), tip.block().hash());
                 yield admitted == null ? refused(Refusal.CATCHING_UP) : admitted;

@@ -141,6 +141,9 @@ final class Replica implements AutoCloseable {
                 addresses, new Site(network.zone(), store.usage().budgetBytes()));
         session = new SessionHost(
                 settings.id(), hello, chainFile.storedCopy(), control, polls, store, new Wiring(network));
+        if (rewind.cut() != null) {
+            session.gate().followsRewind();
+        }
         mergedPolls = parts.add(new MergedPolls(network, polls, Role.REPLICA, settings.id()));
         mergedPolls.describeIn(metrics);
         rosterRelay = parts.add(new RosterRelay(network, control, session::rosterRelayed));

@@ -27,7 +27,6 @@ import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.testing.KnownIssue;
 
 class RewindTest extends PostedLog {
     private final List<Settled> settledLog = new ArrayList<>();
@@ -62,6 +61,7 @@ class RewindTest extends PostedLog {
                         LogHash.EMPTY.plus(settledLog.subList(0, 20)),
                         old.size(),
                         old.get(20).hash(),
+                        null,
                         null));
     }
 
@@ -93,25 +93,44 @@ class RewindTest extends PostedLog {
     }
 
     @Test
-    void aReturnToExactlyTheOldTipIsFollowed() {
+    void aReturnToExactlyTheOldTipIsFollowedAndToNoBlockBelowIt() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
         List<BlockInfo> old = serveLine(30);
         apply(request(line(old.get(5), 25), named()));
         cross();
 
-        Verdict verdict = apply(request(old.subList(6, 30), returning()));
-
-        KnownIssue.shows(() -> assertThat(verdict).isEqualTo(Verdict.REGISTERED));
+        assertThat(apply(request(old.subList(6, 29), returning()))).isEqualTo(Verdict.KNOWN);
+        assertThat(apply(request(old.subList(6, 30), named()))).isEqualTo(Verdict.KNOWN);
+        assertThat(apply(request(old.subList(6, 30), returning()))).isEqualTo(Verdict.REGISTERED);
+        assertThat(cross()).containsExactly(old.getLast().hash());
     }
 
     @Test
-    void aLostLedgerOutlastsARecoveryFromTheChainAlone() {
+    void theOldTipDoesNotReturnWithOtherMarks() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(30);
+        long shared = old.get(5).height();
+        apply(request(line(old.get(5), 25), named().with(new Finality(shared, shared))));
+        cross();
+
+        assertThat(apply(request(old.subList(6, 30), returning()))).isEqualTo(Verdict.KNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostLedgerOutlastsARecoveryFromTheChainAloneUnlessItWasFound(boolean found) {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
         BlockInfo head = serveLine(3).getLast();
         post(head, PostTerms.leaving(head.hash()));
-        assertThat(warns()).isTrue();
+        state.apply(new Command.CopyAlarm(0));
+        if (found) {
+            post(head, PostTerms.inPlaceOf(head.hash()));
+        }
 
         state = new ReplicatedState(ReplicatedState.Snapshot.of(chain(), List.of()));
+        state.apply(new Command.BeginTerm(Terms.of(2, 1)));
 
-        KnownIssue.shows(() -> assertThat(warns()).isTrue());
+        assertThat(state.ledgerStatus()).isEqualTo(found ? LedgerStatus.FOLLOWED : LedgerStatus.LOST);
     }
 
     @Test

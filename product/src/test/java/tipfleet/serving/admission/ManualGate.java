@@ -91,7 +91,7 @@ public final class ManualGate implements TipGate {
 
     public void rewoundPast(Block first, long finalizedHeight) {
         Settled base = new Settled(0, new BlockInfo(stored.get(first.parent()).header(), 0, first.parent()), false);
-        Rewound rewound = new Rewound(base, null, 1, first.hash(), finalizedHeight);
+        Rewound rewound = new Rewound(base, null, 1, first.hash(), finalizedHeight, null);
         ObjectNode chain = Mappers.JSON.valueToTree(Chain.EMPTY);
         chain.set("lineage", Mappers.JSON.valueToTree(List.of(new GenerationStart(1, 2, 1, 0, 1, rewound))));
         known = Mappers.JSON.treeToValue(chain, Chain.class);

@@ -280,6 +280,7 @@ final class StoreFleet implements AutoCloseable {
                         LogHash.EMPTY.plus(log),
                         log.size() + served.size(),
                         served.getFirst().hash(),
+                        null,
                         null));
         served.forEach(block -> log.add(new Settled(log.size(), block, true)));
     }
