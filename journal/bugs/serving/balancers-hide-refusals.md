@@ -6,4 +6,6 @@ Found by models that tested the balancers' files.
 
 **Fix.** HAProxy's check accepts `ledger_lost`. A server gives that reason only if nothing else makes it unready, so one that is cut off still leaves. nginx has a refusal for `/api`.
 
-**Test.** `BalancerFilesIT`.
+The same mistake was in two more places. The HAProxy files did not know `/api/`, and `over_quota` had REST's form on every route, at which a browser's stream gives up.
+
+**Tests.** `BalancerFilesIT` and `PublicProxyIT`.

@@ -48,13 +48,17 @@ class PublicProxyIT {
                 assertThat(curl("/v1/tip?_apikey=secret-b"))
                         .startsWith("HTTP/2 429")
                         .contains("over_quota");
+                assertThat(curl("/rpc?apikey=secret-b", "-d{}")).contains("HTTP/2 429", "-32005", "over_quota");
+                assertThat(curl("/api/?apikey=secret-b")).contains("HTTP/2 429", "NOTOK", "over_quota");
+                assertThat(curl("/v1/stream?_apikey=secret-b", "-HAccept: text/event-stream"))
+                        .contains("HTTP/2 200", "event: unavailable\ndata: {", "over_quota");
                 assertThat(curl("/v1/tip", "-XOPTIONS")).startsWith("HTTP/2 204");
                 assertThat(curl("/api?module=account&action=txlist&startblock=7&apikey=secret-a&address=" + Sample.BOB))
                         .contains("\"OK\"");
                 assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=4");
             });
             assertThat(curl(
-                            "/v2/api",
+                            "/v2/api/",
                             "-dmodule=proxy&action=eth_blockNumber&data=" + "0".repeat(100_000) + "&apikey=secret-a"))
                     .contains("\"0x9\"");
 
