@@ -65,8 +65,8 @@ A replica ends each window with its number of links, and with whether its host i
 | In an overload of a busy host, the window is steered to 50 ms of lag, and under one call the link pauses | One call on each of 90 links is already most of a client's patience |
 | The wait for room and two lags share 200 ms | A call for old history passes its replica's packets twice |
 | A queue is overloaded once it has been long for a second more than short, and a long lag counts | A link with three calls a second is never long for a whole second |
-| On a busy host, a round trip over 10 ms counts as distance only when it has come three times, within 3 ms | A link that opened to a full replica saw no lag, and widened its window by the queue |
-| While most links are overloaded, no call is hedged or parked | Each thread's budget earns 20 attempts a second by time alone, which is more than a thin thread has requests |
+| On a busy host with over 16 links, a round trip over 10 ms counts as distance only when it has come three times, within 3 ms | A link that opened to a full replica saw no lag, and widened its window by the queue |
+| While most links are overloaded, no call is hedged, or retried after `overloaded`. With over 16 links, a replica never gets more than about 100 hedges a second | Each thread's budget earns 20 attempts a second by time alone, which is more than a thin thread has requests |
 | A busy replica that is over a second late with a block has its windows shrunk | Sleeping query threads saves nothing of what their packets cost |
 
 Gone are the extra cell for a saturated gateway, the pings to an unready replica, which now says when it is ready, and routine pings on a link that carries calls.
@@ -77,6 +77,8 @@ Gone are the extra cell for a saturated gateway, the pings to an unready replica
 - **Letting a high lag fade slowly.** That left the replica idle for a fifth of the time.
 - **Steering on any host.** A slow network or a full gateway would then choke links whose replica has time to spare. So if the bottleneck is not the replica's processor, only the first rule and the shorter wait act.
 - **The simulation missed the false distance,** since its links open in calm. Steering passed there, and on real processes answers still took 1.5 s. That rule and the use of the last round trip alone went in together, and ended it.
+- **Early refusals in the order of turns** fell on modest clients too: 186 of their 2,000 requests beside a greedy one. The longest lane now gets them first, and every call may wait 50 ms.
+- **Doubting every long round trip** refused calls to an idle replica 400 ms away for its first second. A far replica that is busy and has many links still pays that.
 - **One link for each gateway** was not built. It does nothing for many small gateways, so windows under one call were needed anyway, and it would put every call through one thread.
 - **A wait of 50 ms at all times** was not built. It would refuse any burst at a cold replica.
 - **A lower floor for old history** than 32 calls was not built. A machine that finishes 50 a second needs it, but [a floor of 8](admission.md#calls-for-old-history) choked real machines, whose calls are slow at any limit.

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +163,10 @@ public final class CallQueue<T extends CallQueue.Entry> {
         earlyRefusals = overloaded ? Math.max(earlyRefusals, earlyRefusalsPerStart) : 0;
         boolean fullPass = nowNanos - fullPassNanos >= FULL_PASS_NANOS;
         fullPassNanos = fullPass ? nowNanos : fullPassNanos;
-        for (Lane lane : turns) {
+        // Whoever has most waiting gets the early refusals first.
+        List<Lane> longestFirst = new ArrayList<>(turns);
+        longestFirst.sort(Comparator.comparingInt(lane -> -lane.places.size()));
+        for (Lane lane : longestFirst) {
             for (var places = lane.places.iterator(); places.hasNext(); ) {
                 Place<T> place = places.next();
                 boolean waitedLong = nowNanos - place.sinceNanos() + laterNanos > longWaitNanos;

@@ -226,10 +226,7 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         boolean extra = !attempts.isEmpty();
         ReplicaLink link =
                 extra && !forwarder.budget.canPay(!causeIsFleetWide()) ? null : chooseForRetry(nowNanos, mayRepeat);
-        if (link == null && forwarder.pool.isOverloaded() && !isRunning()) {
-            refuse(noAnswer());
-            return;
-        } else if (link == null) {
+        if (link == null) {
             forwarder.watch(this);
             return;
         }
@@ -275,10 +272,15 @@ final class HedgedCall implements ProofQueue.Waiter, ReplicaLink.Waiter {
         }
         // The machines of one zone may stall together, so the last hedge leaves it.
         boolean leavesZone = attempts.size() == MAX_HEDGES && forwarder.pool.reachesOtherZones();
-        ReplicaLink link =
-                choose(nowNanos, false, other -> !hasAsked(other) && !(leavesZone && forwarder.pool.isNear(other)));
+        ReplicaLink link = choose(
+                nowNanos,
+                false,
+                other -> !hasAsked(other)
+                        && other.takesHedge(nowNanos)
+                        && !(leavesZone && forwarder.pool.isNear(other)));
         if (link != null) {
             forwarder.budget.pay();
+            link.hedged(nowNanos);
             forwarder.hedging.hedged();
             forwarder.metrics.hedges.inc();
             send(link, nowNanos);

@@ -12,7 +12,7 @@ final class LinkTimes {
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** So a replica gets at most 100 pings a second that no late call has caused. */
-    private static final int SPACINGS_BETWEEN_PINGS = 10;
+    static final int SPACINGS_BETWEEN_PINGS = 10;
 
     /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
     private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
@@ -66,13 +66,15 @@ final class LinkTimes {
     private long lagTimedNanos = Long.MIN_VALUE;
 
     private long spacingNanos;
-    private HostLoad host = HostLoad.EASY;
+
+    /** Whether other links may keep a queue up at the replica, so that this one never sees it empty. */
+    private boolean crowded;
 
     /** Says whether the {@link LinkWindow#spacingNanos} has changed. */
     boolean told(LinkWindow window) {
         boolean changed = window.spacingNanos() != spacingNanos;
         spacingNanos = window.spacingNanos();
-        host = window.host();
+        crowded = window.host() != HostLoad.EASY && window.isOneOfMany();
         return changed;
     }
 
@@ -85,7 +87,7 @@ final class LinkTimes {
      * window would grow with the queue. But distance takes the same time again and again, and a queue does not.
      */
     long roundTripNanos() {
-        return host == HostLoad.EASY ? shortestNanos : Math.min(shortestNanos, longestTrustedNanos);
+        return crowded ? Math.min(shortestNanos, longestTrustedNanos) : shortestNanos;
     }
 
     /** What the last round trip took beyond that. */

@@ -15,6 +15,7 @@ record LinkWindow(int settled, int size, int callsPerSecond, HostLoad host, int 
     /** For release 0.6.0, which sets none. */
     static final LinkWindow UNSET = new LinkWindow(0, 128, 0, HostLoad.EASY, 0);
 
+    private static final int FEW_LINKS = 16;
     private static final long SPACING_PER_LINK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** TCP's usual wait before it sends a packet again. */
@@ -36,6 +37,10 @@ record LinkWindow(int settled, int size, int callsPerSecond, HostLoad host, int 
      */
     long spacingNanos() {
         return Math.min(links * SPACING_PER_LINK_NANOS, LONGEST_SPACING_NANOS);
+    }
+
+    boolean isOneOfMany() {
+        return links > FEW_LINKS;
     }
 
     void write(ByteBuf out) {

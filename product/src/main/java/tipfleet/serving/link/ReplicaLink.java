@@ -110,6 +110,7 @@ public final class ReplicaLink implements AutoCloseable {
     private boolean flushDue;
     private boolean owesReply;
     private long flushedNanos;
+    private long nextHedgeNanos;
 
     /** Calls that the replica may still be working on for nobody, and since when there have been any. */
     private final Set<Integer> cancelled = new HashSet<>();
@@ -126,6 +127,7 @@ public final class ReplicaLink implements AutoCloseable {
         this.endpoint = endpoint;
         this.pacer = pacer;
         createdNanos = pacer.nowNanos();
+        nextHedgeNanos = createdNanos;
         this.largeAnswers = largeAnswers;
         dialer = network.dialUpgraded(
                 pacer.loop,
@@ -192,6 +194,14 @@ public final class ReplicaLink implements AutoCloseable {
     /** Busy replicas stall together, as when they seal, and early hedges from all of their links would fill them. */
     public long leastHedgeDelayNanos() {
         return queue.leastHedgeDelayNanos();
+    }
+
+    public boolean takesHedge(long nowNanos) {
+        return nowNanos - nextHedgeNanos >= 0;
+    }
+
+    public void hedged(long nowNanos) {
+        nextHedgeNanos = nowNanos + queue.hedgeGapNanos();
     }
 
     /** What a new call would wait, in windows. Every replica's windows take it about the same time. */

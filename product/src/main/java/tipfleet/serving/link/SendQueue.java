@@ -79,7 +79,7 @@ final class SendQueue<T extends CallQueue.Entry> {
             case BUSY -> lagNanos > LONG_LAG_NANOS || holdsBack;
             case BEHIND -> true;
         };
-        waiting.expire(nowNanos, 2 * lagNanos, isLong);
+        waiting.expire(nowNanos, Math.min(2 * lagNanos, LONG_WAIT_NANOS - WindowSizer.WORK_NANOS), isLong);
         double steps = Math.clamp((nowNanos - steeredNanos) / STEERING_NANOS, 0, 1);
         usedCalls = Math.max(unsettled(), usedCalls * (1 - steps));
         if (part < 1 || waiting.isOverloaded()) {
@@ -136,6 +136,11 @@ final class SendQueue<T extends CallQueue.Entry> {
 
     double load(long nowNanos) {
         return (double) (Math.max(unsettled(), isPausing(nowNanos) ? 1 : 0) + waiting.size()) / size;
+    }
+
+    /** A replica with many links gets at most 100 hedges a second from all of them. On fewer links, hedges share their packets. */
+    long hedgeGapNanos() {
+        return window.isOneOfMany() ? LinkTimes.SPACINGS_BETWEEN_PINGS * window.spacingNanos() : 0;
     }
 
     long leastHedgeDelayNanos() {

@@ -107,6 +107,24 @@ class CallQueueTest {
     }
 
     @Test
+    void aStallInAnOverloadIsPaidForByTheClientThatAsksForMost() {
+        run(3000, 10);
+        Asked modest = new Asked(CRAWLER, CostClass.POINT);
+        queue.add(modest, nowNanos);
+        add(1, CRAWLER, CostClass.POINT);
+        while (!queue.next().client.equals(CRAWLER)) {
+            nowNanos++;
+        }
+
+        for (int sweep = 0; sweep < 30; sweep++) {
+            nowNanos += 10 * MILLISECOND;
+            queue.expire(nowNanos);
+        }
+
+        assertThat(queue.next()).isEqualTo(modest);
+    }
+
+    @Test
     void aCrowdOfAddressesIsStillServedNewestFirst() {
         for (int call = 0; call < 30_000; call++) {
             add(1, InetAddress.ofLiteral("10.0." + call / 256 + "." + call % 256), CostClass.SCAN);

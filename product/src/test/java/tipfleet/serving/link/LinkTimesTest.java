@@ -91,7 +91,7 @@ class LinkTimesTest {
     void slowRepliesOnANewLinkAreLagUnlessTheyAllTakeTheSameTime() {
         var full = new LinkTimes();
         var far = new LinkTimes();
-        var busy = new LinkWindow(0, 1, 0, HostLoad.BUSY, 1);
+        var busy = new LinkWindow(0, 1, 0, HostLoad.BUSY, 90);
         full.told(busy);
         far.told(busy);
         for (int i = 0; i < 5; i++) {
