@@ -59,3 +59,4 @@
 - [With two zones cut apart, a restarted node stayed out](restarted-node-stays-out.md)
 - [After 64 foundings, a lost history passed for the fleet's own](lineage-forgets-lost-history.md)
 - [A restore took back a drain, or its undoing](restore-takes-back-drain.md)
+- [On a quiet ledger, an absent archive raised no alarm](quiet-ledger-hides-absent-archive.md)

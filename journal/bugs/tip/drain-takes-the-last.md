@@ -7,3 +7,5 @@ Found by a model that tested the core, in four runs of five on a busy machine.
 **Fix.** A node drops the reused view before it confirms a drain. Two operators who each drained one of the last two replicas in the same moment still got past the guard. So from feature level 2 on the log applies it too (`CoordinatorTest.twoDrainsAtOnceLeaveOneOfTheLastTwoReplicasServing`).
 
 **Test.** `AdminIT.theStatusShowsADrainAsSoonAsItIsConfirmed`.
+
+**The last replica could also be drained while it restarted or was benched**, as a model that tested these fixes noticed. The guard asked whether it served. It now asks whether another does (`CoordinatorTest.norIsTheLastOneDrainedWhileItIsAway`).

@@ -41,18 +41,17 @@ final class DrainCommand implements Callable<Integer> {
 
     private void change(AdminClient admin, String replica) throws IOException, InterruptedException {
         // From feature level 2 on the log checks this too, and so also stops two drains at once.
-        if (!undo && !force && isLastServing(replica, admin.fleet())) {
+        if (!undo && !force && leavesNoneServing(replica, admin.fleet())) {
             throw new SetupException(AdminClient.LAST_REPLICA.formatted(replica));
         }
         admin.setDrained(new AdminClient.Drain(replica, !undo, !force));
         System.out.println(replica + (undo ? " may serve again." : " is drained."));
     }
 
-    private static boolean isLastServing(String replica, FleetView view) {
-        return view.replicas().stream()
-                .filter(each -> each.state() == ReplicaState.SERVING && !each.drained())
-                .map(FleetView.Replica::id)
-                .toList()
-                .equals(List.of(replica));
+    private static boolean leavesNoneServing(String replica, FleetView view) {
+        return view.replicas().stream().anyMatch(each -> each.id().equals(replica) && !each.drained())
+                && view.replicas().stream()
+                        .noneMatch(each ->
+                                !each.id().equals(replica) && each.state() == ReplicaState.SERVING && !each.drained());
     }
 }

@@ -106,6 +106,7 @@ class LostQuorumIT {
     void withTheArchiveAwayTheTipMovesAndALostQuorumReturnsOnlyWithEveryNode() throws Exception {
         archive.takeAway();
         try {
+            awaitAlarm("archive_away");
             advance();
             awaitAlarm("archive_away");
             fleet.kill(A);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.CoordinatorHost.Observation;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
@@ -89,8 +88,7 @@ final class Alarms {
         }
         FleetStatus.Leading leading = seen.status().leading();
         if (leading != null) {
-            alarms.addAll(waits(
-                    leading, !seen.peers().feeds().isEmpty(), member.status().archiveTrouble()));
+            alarms.addAll(waits(leading, !seen.peers().feeds().isEmpty(), member));
         }
 
         List<FleetStatus.Replica> troubled = seen.status().replicas().stream()
@@ -106,8 +104,8 @@ final class Alarms {
         return alarms;
     }
 
-    private static List<Alarm> waits(
-            FleetStatus.Leading leading, boolean feedConnected, @Nullable String archiveTrouble) {
+    private static List<Alarm> waits(FleetStatus.Leading leading, boolean feedConnected, RaftMember member) {
+        String archiveTrouble = member.status().archiveTrouble();
         List<Alarm> alarms = new ArrayList<>();
         if (leading.unrecordedNanos() > HELD_NANOS) {
             alarms.add(new Alarm(
@@ -116,6 +114,11 @@ final class Alarms {
                             .formatted(
                                     NANOSECONDS.toSeconds(leading.unrecordedNanos()),
                                     archiveTrouble == null ? "" : ": " + archiveTrouble)));
+        } else if (member.archiveUnreadableNanos() > HELD_NANOS) {
+            alarms.add(new Alarm(
+                    "archive_away",
+                    "the leader has been unable to read the archive for %d s"
+                            .formatted(NANOSECONDS.toSeconds(member.archiveUnreadableNanos()))));
         }
         if (leading.unarchivedBlocks() > MOST_UNARCHIVED) {
             alarms.add(new Alarm(

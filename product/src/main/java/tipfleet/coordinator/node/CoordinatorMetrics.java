@@ -114,10 +114,6 @@ final class CoordinatorMetrics {
                 "tipfleet_fleet_benchings_total",
                 "Replicas benched in this node's present term as leader.",
                 () -> ifLeading(reporter.observe().status(), FleetStatus.Leading::benchings));
-        leaderGauge(
-                "tipfleet_fleet_unrecorded_seconds",
-                "How long the archive has been asked for a record of the tip without storing one.",
-                leading -> leading.unrecordedNanos() / 1e9);
     }
 
     private void zones() {
@@ -144,6 +140,10 @@ final class CoordinatorMetrics {
     }
 
     private void cluster(RaftMember member) {
+        leaderGauge(
+                "tipfleet_fleet_unrecorded_seconds",
+                "How long the archive has been asked to store or give a record of the tip, and has not.",
+                leading -> Math.max(leading.unrecordedNanos(), member.archiveUnreadableNanos()) / 1e9);
         leaderGauge("tipfleet_coordinator_is_leader", "1 on the leader.", leading -> 1);
         Metrics.gauge(
                 registry,

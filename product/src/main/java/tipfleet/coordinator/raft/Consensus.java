@@ -135,6 +135,10 @@ final class Consensus implements Transport, StateMachine {
         return records == null ? null : records.trouble();
     }
 
+    long archiveUnreadableNanos() {
+        return records == null ? 0 : records.unreadableNanos();
+    }
+
     boolean cannotReadArchive() {
         return records != null && records.cannotRead();
     }

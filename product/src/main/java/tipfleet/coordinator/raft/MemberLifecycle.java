@@ -60,6 +60,7 @@ final class MemberLifecycle {
     private volatile boolean seatMovedSinceRun;
     private volatile MemberStatus status;
     private volatile @Nullable String obstacle;
+    private volatile long archiveUnreadableNanos;
 
     MemberLifecycle(MemberContext member) throws IOException {
         this.member = member;
@@ -91,6 +92,11 @@ final class MemberLifecycle {
         return Optional.ofNullable(obstacle);
     }
 
+    /** Safe for any thread. */
+    long archiveUnreadableNanos() {
+        return archiveUnreadableNanos;
+    }
+
     /** Those of its log, as of when it last began to wait or to run. Safe for any thread. */
     List<Long> restores() {
         return restores;
@@ -114,6 +120,8 @@ final class MemberLifecycle {
             archiveProbe.led(status);
         }
         archiveProbe.tick(log.position());
+        Consensus running = consensus;
+        archiveUnreadableNanos = running == null ? 0 : running.archiveUnreadableNanos();
         obstacle = recovery == null ? null : recovery.obstacle();
         announce();
     }

@@ -253,6 +253,11 @@ public final class RaftMember {
                 .toList();
     }
 
+    /** For how long this member has led with nothing to record, and has been unable to read the archive. */
+    public long archiveUnreadableNanos() {
+        return lifecycle.archiveUnreadableNanos();
+    }
+
     public long quorumRoundTripNanos() {
         return roundTrips.quorumNanos();
     }

@@ -3,6 +3,7 @@ package tipfleet.coordinator.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class StateRecorder {
     private boolean busy;
     private boolean stopped;
     private @Nullable String trouble;
+    private OptionalLong unreadableSinceNanos = OptionalLong.empty();
 
     StateRecorder(
             MemberContext member,
@@ -94,6 +96,12 @@ final class StateRecorder {
     @Nullable
     String trouble() {
         return trouble;
+    }
+
+    /** For how long the looks of an idle leader have failed. */
+    long unreadableNanos() {
+        long now = member.nanos();
+        return now - unreadableSinceNanos.orElse(now);
     }
 
     /** Whether its last try failed even before it came to write. */
@@ -220,6 +228,7 @@ final class StateRecorder {
             LOG.info("the archive takes records again");
             trouble = null;
         }
+        unreadableSinceNanos = OptionalLong.empty();
         boolean isNews = number > written;
         written = number;
         lost = false;
@@ -240,10 +249,17 @@ final class StateRecorder {
                                 archive.newestSoundRecord(),
                                 thread,
                                 newest -> looked(lastWrite, newest),
-                                _ -> lookLater(lastWrite));
+                                _ -> lookFailed(lastWrite));
                     }
                 },
                 IDLE_NANOS);
+    }
+
+    private void lookFailed(long lastWrite) {
+        if (isIdleSince(lastWrite)) {
+            unreadableSinceNanos = OptionalLong.of(unreadableSinceNanos.orElse(member.nanos()));
+            lookLater(lastWrite);
+        }
     }
 
     /** It goes by records and not by claims. To outbid a founder that is still at work would keep a restore from ever finishing. */
@@ -251,6 +267,7 @@ final class StateRecorder {
         if (!isIdleSince(lastWrite)) {
             return;
         }
+        unreadableSinceNanos = OptionalLong.empty();
         LogPosition found = newest.map(Checkpoint::position).orElse(LogPosition.START);
         // If no replica holds the tip, the record would only keep a backup that was put back from restoring.
         if (writtenAt.isAfter(found) && member.listener().isTipHeld()) {

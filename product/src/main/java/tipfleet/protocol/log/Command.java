@@ -138,7 +138,7 @@ public sealed interface Command {
     /**
      * Keeps a replica from serving, also after it restarts, or lets it serve again.
      *
-     * @param unlessLast from feature level 2 on, it is ignored if that replica is the only one that serves
+     * @param unlessLast from feature level 2 on, it is ignored if no other replica serves
      */
     record Drain(String replica, boolean drained, boolean unlessLast) implements Command {
         public Drain(String replica, boolean drained) {

@@ -470,11 +470,12 @@ public final class ReplicatedState {
         return drain.drained()
                 && drain.unlessLast()
                 && chain.level() >= FeatureLevel.TWO
+                && roster.find(drain.replica()) != null
+                && !isDrained(drain.replica())
                 && roster.entries().stream()
-                        .filter(entry -> entry.state() == ReplicaState.SERVING && !isDrained(entry.id()))
+                        .filter(entry -> entry.state() == ReplicaState.SERVING)
                         .map(RosterEntry::id)
-                        .toList()
-                        .equals(List.of(drain.replica()));
+                        .allMatch(id -> id.equals(drain.replica()) || isDrained(id));
     }
 
     private void drain(Command.Drain drain) {

@@ -17,7 +17,8 @@ import tipfleet.runtime.os.FleetId;
 /** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
 public final class AdminClient {
     public static final String REPLICAS_BEHIND = "replicas_behind";
-    public static final String LAST_REPLICA = "%s is the last replica that serves; --force drains it all the same";
+    public static final String LAST_REPLICA =
+            "%s is the last replica that serves, or may soon; --force drains it all the same";
     public static final String MAY_BE_ALIVE = "nodes_may_be_alive";
 
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);

@@ -96,6 +96,20 @@ class RestoresTest {
     }
 
     @Test
+    void anIdleLeaderKnowsForHowLongTheArchiveHasBeenAway() {
+        RaftMember leader = cluster.leader().member();
+        cluster.leader().client().quiet = true;
+        cluster.run(500);
+
+        cluster.archive.away = true;
+        cluster.run(6000);
+        assertThat(leader.archiveUnreadableNanos()).isBetween(millis(4500), millis(6000));
+
+        cluster.archive.away = false;
+        cluster.await("it has noticed the return", 1500, () -> leader.archiveUnreadableNanos() == 0);
+    }
+
+    @Test
     void anIdleLeaderWritesItsRecordAgainIfTheArchiveGoesBack() {
         Runnable putArchiveBack = cluster.archive.backUp();
         assertKeptThroughARestartOf(old);

@@ -303,6 +303,21 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void norIsTheLastOneDrainedWhileItIsAway() {
+        propose(TERM, new Command.RaiseLevel(TERM, FeatureLevel.TWO));
+        propose(TERM, new Command.Drain("first", true, true));
+        second.leave();
+
+        propose(TERM, new Command.Drain("second", true, true));
+        settle();
+
+        assertThat(coordinator.status(now).replicas())
+                .filteredOn(FleetStatus.Replica::drained)
+                .extracting(FleetStatus.Replica::id)
+                .containsExactly("first");
+    }
+
+    @Test
     void aSecondProcessUnderALiveNameIsToldSo() {
         ScriptedReplica twin = new ScriptedReplica("first", 9);
         Inbox<ToFeed> twinFeed = new Inbox<>();
