@@ -29,10 +29,13 @@ import tipfleet.runtime.os.DurableFiles;
 /**
  * An object store in a folder, which many processes may share, on one machine or over a shared mount. Each object is a
  * plain file at its key. It is written under {@code .drafts} and synced before it gets that name.
+ *
+ * <p>The folder may be unmounted and come back at any moment. So a miss, a listing or a write counts only as seen through an {@link
+ * OpenFolder} that has the marker.
  */
 public final class FolderStore implements ObjectStore {
     private static final Duration ABANDONED_DRAFT_AGE = Duration.ofHours(1);
-    private static final int NAMING_ATTEMPTS = 5;
+    private static final int ATTEMPTS = 5;
 
     /** A look for abandoned drafts reads every other writer's too. */
     private static final int WRITES_PER_SWEEP = 256;
@@ -52,29 +55,37 @@ public final class FolderStore implements ObjectStore {
         calls = new TimedCalls(root.toString());
     }
 
+    private interface Step<T> {
+        T call() throws IOException;
+    }
+
+    private interface Look<T> {
+        Optional<T> in(OpenFolder folder) throws IOException;
+    }
+
     private interface Naming {
         void name(Path draft, Path file) throws IOException;
     }
 
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), this::replace, timeout);
+        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), FolderStore::replace, false, timeout);
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> Files.newInputStream(file), checksum, this::replace, timeout);
+        write(key, () -> Files.newInputStream(file), checksum, FolderStore::replace, false, timeout);
     }
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), this::linkIfAbsent, timeout);
+        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), FolderStore::linkIfAbsent, key.equals(ArchiveKeys.MARKER), timeout);
     }
 
     @Override
     public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
         Path file = file(key);
-        Optional<byte[]> content = calls.call("read " + key, timeout, () -> ifPresent(() -> Files.readAllBytes(file)));
+        Optional<byte[]> content = calls.call("read " + key, timeout, () -> read(file, () -> Files.readAllBytes(file)));
         if (key.equals(ArchiveKeys.MARKER) && content.isPresent()) {
             wasMarked = true;
         }
@@ -87,7 +98,7 @@ public final class FolderStore implements ObjectStore {
         return calls.call(
                 "read " + key,
                 timeout,
-                () -> ifPresent(() -> {
+                () -> read(file, () -> {
                     try (SeekableByteChannel channel = Files.newByteChannel(file)) {
                         return Channels.newInputStream(channel.position(offset)).readNBytes(length);
                     }
@@ -97,14 +108,7 @@ public final class FolderStore implements ObjectStore {
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
         Path file = file(key);
-        return calls.download(key, target, timeout, out -> {
-            try {
-                Files.copy(file, out);
-                return true;
-            } catch (NoSuchFileException e) {
-                return false;
-            }
-        });
+        return calls.download(key, target, timeout, out -> read(file, () -> Files.copy(file, out)).isPresent());
     }
 
     @Override
@@ -113,13 +117,14 @@ public final class FolderStore implements ObjectStore {
         return calls.call(
                 "look up " + key,
                 timeout,
-                () -> ifPresent(() -> {
-                    StoredObject found = describe(key, Files.readAttributes(file, BasicFileAttributes.class));
-                    // Its writer may have died before syncing the name, and the caller may now drop the last other
-                    // copy.
-                    syncFolders(file);
-                    return found;
-                }));
+                () -> inRoot(folder -> {
+            Optional<StoredObject> found = folder.attributes(file).map(attributes -> describe(key, attributes));
+            // Its writer may have died before syncing the name, and the caller may now drop the last other copy.
+            return found.isEmpty() ? found : ifPresent(() -> {
+                folder.syncFoldersOf(file);
+                return found.get();
+            });
+        }));
     }
 
     @Override
@@ -128,8 +133,10 @@ public final class FolderStore implements ObjectStore {
         return calls.call("list " + prefix, timeout, () -> {
             List<StoredObject> page = new ArrayList<>();
             String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
-            collect(folder, prefix, afterKey == null ? "" : afterKey, limit, page);
-            return page;
+            return inRoot(open -> {
+                collect(open, folder, prefix, afterKey == null ? "" : afterKey, limit, page);
+                return Optional.of(page);
+            }).orElse(page);
         });
     }
 
@@ -163,7 +170,7 @@ public final class FolderStore implements ObjectStore {
         return root.toString();
     }
 
-    private void write(String key, Callable<InputStream> content, Checksum checksum, Naming naming, Duration timeout)
+    private void write(String key, Callable<InputStream> content, Checksum checksum, Naming naming, boolean beginsArchive, Duration timeout)
             throws ArchiveAwayException {
         Path file = file(key);
         calls.call("write " + key, timeout, () -> {
@@ -182,7 +189,15 @@ public final class FolderStore implements ObjectStore {
                     }
                 }
                 DurableFiles.sync(draft);
-                publish(draft, file, naming);
+                try (OpenFolder folder = new OpenFolder(root)) {
+                    // A draft can be named only in the folder that it was written to.
+                    requireMounted(folder.has(draft) && (beginsArchive || isArchive(folder)));
+                    publish(draft, file, naming);
+                    folder.syncFoldersOf(file);
+                    if (!folder.has(file)) {
+                        throw new IOException("it was deleted at once, or the folder was replaced meanwhile");
+                    }
+                }
                 return true;
             } finally {
                 Files.deleteIfExists(draft);
@@ -198,12 +213,11 @@ public final class FolderStore implements ObjectStore {
                 break;
             } catch (NoSuchFileException e) {
                 // A deletion found the folder empty, and removed it.
-                if (attempt == NAMING_ATTEMPTS) {
+                if (attempt == ATTEMPTS) {
                     throw e;
                 }
             }
         }
-        syncFolders(file);
     }
 
     private void createBelowRoot(Path folder) throws IOException {
@@ -217,17 +231,8 @@ public final class FolderStore implements ObjectStore {
         }
     }
 
-    /** All of them, since a folder that exists may have been made by a writer that has not synced it yet. */
-    private void syncFolders(Path file) throws IOException {
-        Path folder = file;
-        do {
-            folder = DurableFiles.parent(folder);
-            DurableFiles.sync(folder);
-        } while (!folder.equals(root));
-    }
-
     /** @param now by the clock that stamps the folder's files, which may be hours from this machine's */
-    private void deleteAbandonedDrafts(Instant now) throws Exception {
+    private void deleteAbandonedDrafts(Instant now) throws IOException {
         Instant oldest = now.minus(ABANDONED_DRAFT_AGE);
         try (DirectoryStream<Path> all = Files.newDirectoryStream(drafts)) {
             for (Path draft : all) {
@@ -238,31 +243,31 @@ public final class FolderStore implements ObjectStore {
     }
 
     /** Adds the objects under a folder, which is empty for the root and otherwise ends in a slash. */
-    private void collect(String folder, String prefix, String after, int limit, List<StoredObject> page)
-            throws Exception {
-        for (String entry : ifPresent(() -> entries(folder, prefix)).orElse(List.of())) {
+    private void collect(OpenFolder open, String folder, String prefix, String after, int limit, List<StoredObject> page)
+            throws IOException {
+        for (String entry : ifPresent(() -> entries(open, folder, prefix)).orElse(List.of())) {
             if (page.size() == limit) {
                 return;
             }
             if (entry.endsWith("/")) {
                 if (entry.compareTo(after) > 0 || after.startsWith(entry)) {
-                    collect(entry, prefix, after, limit, page);
+                    collect(open, entry, prefix, after, limit, page);
                 }
             } else if (entry.compareTo(after) > 0) {
-                ifPresent(() -> Files.readAttributes(root.resolve(entry), BasicFileAttributes.class))
+                open.attributes(root.resolve(entry))
                         .ifPresent(attributes -> page.add(describe(entry, attributes)));
             }
         }
     }
 
     /** A folder's entry ends in a slash, so that it sorts where the keys inside it do. */
-    private List<String> entries(String folder, String prefix) throws IOException {
+    private List<String> entries(OpenFolder open, String folder, String prefix) throws IOException {
         List<String> entries = new ArrayList<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(root.resolve(folder))) {
+        try (DirectoryStream<Path> paths = open.entries(root.resolve(folder))) {
             for (Path path : paths) {
                 String key = folder + path.getFileName();
                 if (key.startsWith(prefix) && ArchiveKeys.isKey(key)) {
-                    entries.add(Files.isDirectory(path) ? key + "/" : key);
+                    open.attributes(root.resolve(key)).ifPresent(found -> entries.add(found.isDirectory() ? key + "/" : key));
                 }
             }
         }
@@ -279,22 +284,43 @@ public final class FolderStore implements ObjectStore {
                 key, attributes.size(), attributes.lastModifiedTime().toInstant());
     }
 
-    /** A draft can be named only in the folder that it was written to. So a marker beside it shows that this is the archive. */
-    private void requireMarker() throws IOException {
-        if (wasMarked && !Files.exists(root.resolve(ArchiveKeys.MARKER))) {
-            throw new FileSystemException(root.toString(), null, "it has no marker, so it is not mounted");
+    /** An object that is found needs no proof of where. */
+    private <T> Optional<T> read(Path file, Step<T> reading) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            Optional<T> found = ifPresent(reading);
+            if (found.isPresent()
+                    || file.equals(root.resolve(ArchiveKeys.MARKER))
+                    || inRoot(folder -> folder.attributes(file)).isEmpty()) {
+                return found;
+            }
+            // It has just been written, or the folder has just come back.
+            requireMounted(attempt < ATTEMPTS);
         }
     }
 
-    private void replace(Path draft, Path file) throws IOException {
-        requireMarker();
+    /** Empty if there is no folder yet. */
+    private <T> Optional<T> inRoot(Look<T> look) throws IOException {
+        try (OpenFolder folder = ifPresent(() -> new OpenFolder(root)).orElse(null)) {
+            requireMounted(folder == null ? !wasMarked : isArchive(folder));
+            return folder == null ? Optional.empty() : look.in(folder);
+        }
+    }
+
+    private boolean isArchive(OpenFolder folder) throws IOException {
+        return !wasMarked || folder.has(root.resolve(ArchiveKeys.MARKER));
+    }
+
+    private void requireMounted(boolean isMounted) throws IOException {
+        if (!isMounted) {
+            throw new FileSystemException(root.toString(), null, "it has no marker, so it is empty, not mounted or the wrong place; check --archive");
+        }
+    }
+
+    private static void replace(Path draft, Path file) throws IOException {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private void linkIfAbsent(Path draft, Path file) throws IOException {
-        if (!file.equals(root.resolve(ArchiveKeys.MARKER))) {
-            requireMarker();
-        }
+    private static void linkIfAbsent(Path draft, Path file) throws IOException {
         try {
             Files.createLink(file, draft);
         } catch (FileAlreadyExistsException e) {
@@ -302,7 +328,7 @@ public final class FolderStore implements ObjectStore {
         }
     }
 
-    private static <T> Optional<T> ifPresent(Callable<T> read) throws Exception {
+    private static <T> Optional<T> ifPresent(Step<T> read) throws IOException {
         try {
             return Optional.of(read.call());
         } catch (NoSuchFileException e) {

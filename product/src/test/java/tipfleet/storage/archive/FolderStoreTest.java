@@ -1,5 +1,13 @@
 package tipfleet.storage.archive;
 
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.Set;
+import java.util.Random;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -85,6 +93,7 @@ class FolderStoreTest extends ObjectStoreContract {
                 () -> archive.download("key", folder.resolve("copy"), TIMEOUT),
                 () -> !archive.listAll("k", TIMEOUT).isEmpty())) {
             Files.move(root, away);
+            assertThatThrownBy(finds::call).hasMessageContaining("not mounted");
             assertThat(finds.call()).isTrue();
         }
     }
@@ -159,6 +168,54 @@ class FolderStoreTest extends ObjectStoreContract {
         unmounts.set(true);
 
         assertThatThrownBy(() -> archive.put("key", DIGITS, TIMEOUT)).hasMessageContaining("not mounted");
+    }
+
+    @Test
+    void aFolderThatComesAndGoesAllTheTimeGivesNoFalseMissAndConfirmsNoStrayWrite() throws Exception {
+        Path real = folder.resolve("archive");
+        Path bare = Files.createDirectory(folder.resolve("bare"));
+        Path mount = Files.createSymbolicLink(folder.resolve("mount"), real);
+        AtomicBoolean done = new AtomicBoolean();
+        List<String> wrong = new ArrayList<>();
+        try (Archive archive = Archives.over(new FolderStore(mount));
+                ExecutorService mounter = Executors.newSingleThreadExecutor()) {
+            archive.put("kept/a", DIGITS, TIMEOUT);
+            archive.put("kept/b", DIGITS, TIMEOUT);
+            Future<?> flapping = mounter.submit(() -> {
+                for (Random random = new Random(1); !done.get(); LockSupport.parkNanos(random.nextInt(200_000))) {
+                    Path next = Files.createSymbolicLink(folder.resolve("next"), random.nextBoolean() ? real : bare);
+                    Files.move(next, mount, StandardCopyOption.ATOMIC_MOVE);
+                }
+                return mount;
+            });
+            try {
+                for (int round = 0; round < 1_500; round++) {
+                    String key = "new-" + round;
+                    noteIfFalse(wrong, "read", () -> archive.get("kept/a", TIMEOUT).isPresent());
+                    noteIfFalse(wrong, "listing", () -> archive.listAll("kept/", TIMEOUT).size() == 2);
+                    noteIfFalse(wrong, "write", () -> {
+                        archive.put(key, DIGITS, TIMEOUT);
+                        return Files.exists(real.resolve(key));
+                    });
+                }
+            } finally {
+                done.set(true);
+            }
+            flapping.get();
+        }
+
+        assertThat(Set.copyOf(wrong)).isEmpty();
+        assertThat(store.listAll("new-", TIMEOUT)).isNotEmpty();
+    }
+
+    private static void noteIfFalse(List<String> wrong, String call, Callable<Boolean> isRight) throws Exception {
+        try {
+            if (!isRight.call()) {
+                wrong.add(call);
+            }
+        } catch (ArchiveAwayException e) {
+            // That is always a true answer here.
+        }
     }
 
     private ObjectStore afterEachCall(Callable<?> action) {
