@@ -9,8 +9,8 @@ Suspected by a model that read the backup and the collector. Each was shown with
 | A backup succeeded though the tip's block lay under another name in `blocks/`. | A block's fingerprint had only its digest and size. | It covers the whole key. | `ArchiveBackupTest` |
 | A collector that had just started deleted replaced runs at once. | One catalog's date was wrong, and the first grace goes by dates. | The machine's clock and all lesser catalogs must agree. | `SharedHistoryTest.aCatalogWithAWrongDate...` |
 
-**A copy whose record is missing**, found by a model that tested backups, is refused by `restore` although it has a spare. The spare is stale once a fleet has run there, and an operator may empty `records/` on purpose,
-so nothing takes it by itself. A backup of that copy now names the key that the spare belongs under, which nobody could have worked out. `ArchiveBackupTest` follows that advice.
+**A copy whose record is missing**, found by a model that tested backups, was refused by `restore` although it had a spare. The spare is stale once a fleet has run there, and an operator may empty `records/` on purpose.
+So only `restore` puts it back, and only if the archive has no later claim. A backup of that copy names the key that the spare belongs under. `ArchiveBackupTest` has all three cases.
 
 **Wrong guesses.** Other stray objects under `runs/`, `log/` and `blocks/` stop nothing and are not copied; `ArchiveBackupTest` now asserts that.
 

@@ -1,5 +1,6 @@
 package tipfleet.backup;
 
+import tipfleet.coordinator.node.SpareRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -173,12 +174,19 @@ class ArchiveBackupTest extends BackedUpFleet {
     void aRestoreOfSuchACopyFindsTheSpare() throws IOException {
         backUpAndLoseTheCopysRecord();
 
-        Listing found = new ArchiveRecords(Archives.over(copy), Runnable::run)
-                .list(new Generation(2, 1), LogPosition.START)
-                .join();
+        SpareRecord.reinstate(Archives.over(copy));
 
-        KnownIssue.shows(
-                () -> assertThat(found.record()).as("the record to restore").isNotNull());
+        assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(chain);
+    }
+
+    @Test
+    void theSpareIsStaleOnceAFleetHasRunOnTheCopy() throws IOException {
+        backUpAndLoseTheCopysRecord();
+        copy.put(ArchiveKeys.claim(2, "2".repeat(16)), new byte[1], TIMEOUT);
+
+        SpareRecord.reinstate(Archives.over(copy));
+
+        assertThat(ArchiveRecords.newestChain(copy)).isNull();
     }
 
     /** Returns the key that the record had. */

@@ -230,6 +230,9 @@ final class AdminRoutes {
         boolean clone = isSet(call, "clone");
         LOG.warn("an operator has asked for a restore from the archive");
         try {
+            if (member.status().role() == MemberStatus.Role.BLANK) {
+                SpareRecord.reinstate(restoreCheck.marked());
+            }
             if (!force && !clone && !member.status().role().votes()) {
                 restoreCheck.requireNoSurvivors();
             }

@@ -68,10 +68,13 @@ final class RestoreCheck {
         }
     }
 
+    /** An empty node may not have learnt its fleet's id yet. */
+    Archive marked() throws IOException {
+        return archive.marker(ARCHIVE_TIMEOUT).map(archive::of).orElse(archive);
+    }
+
     private Collection<String> recordedAddresses() throws IOException {
-        // An empty node may not have learnt its fleet's id yet.
-        Archive marked = archive.marker(ARCHIVE_TIMEOUT).map(archive::of).orElse(archive);
-        return ArchiveRecords.newestSound(marked)
+        return ArchiveRecords.newestSound(marked())
                 .map(Checkpoint::addresses)
                 .map(Map::values)
                 .orElse(List.of());
