@@ -4,7 +4,9 @@ Known since a model tested versioned buckets. A listing of six catalogs looks fo
 
 **Fix.** After a failed listing, a replica that holds a lease lists one span of keys at a time, down from the chain's last entry, until there are seven.
 
-Always listing by spans was rejected. It costs several requests for each look, and a reader with no chain or an old one does not know where to begin. So `backup` and `export` can still fail in such a bucket
-until the fleet has published a few catalogs.
+Always listing by spans was rejected. It costs several requests for each look, and a reader with no chain or an old one does not know where to begin.
 
-**Test.** `DeleteMarkersTest.sealingGoesOnWhileTheCatalogsAreTooFewToEndAListing`.
+That left `backup`, `export` and `restore` failing, above all on a copy, which keeps only two catalogs. After a failed listing they now ask for one key, which ends at the second catalog, and go down by spans from there.
+A backup's other listings may take an hour for each page.
+
+**Test.** `DeleteMarkersTest.sealingGoesOnWhileTheCatalogsAreTooFewToEndAListing`, and `RepeatedBackupTest.aCopyAmongDeleteMarkers...`.

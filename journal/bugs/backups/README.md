@@ -38,3 +38,5 @@
 - [The feed uploaded a post that was never registered, beside the block that was served under its hash](publish-export-prints-unserved-content-feed.md)
 - [`export` printed a post that was never served, in place of the block that was](publish-export-prints-unserved-content.md)
 - [On a quiet ledger, a backup with its two places swapped pruned the live archive](reversed-backup-prunes-live-archive.md)
+- [A full or read-only archive could not be backed up](full-archive-not-backed-up.md)
+- [After a rewind, a gap in the copy's log stopped every backup](gap-in-copy-stops-backups.md)

@@ -13,7 +13,7 @@ that is not named by its content, a backup checks that the hold is its own and t
 
 **Options that lost.** "The latest start wins" needs no heartbeat, but a scheduled backup that takes longer than its interval would never finish. A heartbeat in `hold` itself would let a paused backup take the hold back unawares.
 
-**What is left.** The check and the write are two requests, so a process that is paused just between them still makes that one change. Stores offer no write that is conditional on another object. Two backups from different sources onto one copy are not kept apart.
+**What is left.** The check and the write are two requests, so a process that is paused just between them still makes that one change. Stores offer no write that is conditional on another object.
 
 **Cost.** A write each second, up to three more requests for each guarded change, and 5 s for the first backup after a `kill -9`.
 

@@ -13,9 +13,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
@@ -28,12 +31,14 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Heartbeat;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.LogGapException;
 import tipfleet.storage.run.Catalog;
 
 /**
@@ -41,15 +46,22 @@ import tipfleet.storage.run.Catalog;
  * last, so the copy restores to the last backup that got that far, however a later one ends.
  */
 public final class ArchiveBackup {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveBackup.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** In the copy: when the last finished backup began, in milliseconds. */
     private static final String BEGAN = "backups/1/began";
 
+    private static final String COPYS_HOLD = "backups/1/hold";
+
     private final Archive source;
     private final Archive copy;
     private final FleetId fleet;
+
+    /** A full or read-only source cannot be held, so only the copy's hold keeps all backups apart. */
     private final Hold hold;
+
+    private final Hold copysHold;
     private final ObjectStore guarded;
     private final Set<String> sourcesClaims = ConcurrentHashMap.newKeySet();
 
@@ -63,7 +75,8 @@ public final class ArchiveBackup {
                 .orElseThrow(() -> new SetupException(source + " has no marker, so it is no archive, or not mounted"));
         this.source = new Archive(source, () -> fleet);
         this.copy = new Archive(copy, () -> fleet);
-        hold = new Hold(this.source);
+        hold = new Hold(this.source, ArchiveKeys.HOLD);
+        copysHold = new Hold(this.copy, COPYS_HOLD);
         guarded = new GuardedCopy(this.copy, this::requireEntitled);
     }
 
@@ -75,7 +88,33 @@ public final class ArchiveBackup {
      */
     public Result run(Path scratch, Duration patience, Duration recheckPeriod) throws IOException {
         refuseOtherHistory();
-        return hold.during(() -> renew(scratch, patience, recheckPeriod));
+        hold.refuseIfAnotherRuns();
+        try {
+            hold.take();
+        } catch (ArchiveAwayException e) {
+            LOG.warn("going on without a hold on the archive: {}", e.getMessage());
+        }
+        Hold beating = hold.wasTaken() ? hold : copysHold;
+        beating.beat();
+        try (var _ = new Heartbeat(Heartbeat.SILENCE, beating::beat)) {
+            return renew(scratch, patience, recheckPeriod);
+        } finally {
+            hold.endBeats();
+            releaseCopy();
+        }
+    }
+
+    private void holdCopy() throws IOException {
+        copysHold.refuseIfAnotherRuns();
+        copysHold.take();
+    }
+
+    private void releaseCopy() {
+        try {
+            copysHold.release();
+        } catch (IOException e) {
+            LOG.debug("leaving the copy's hold for the next backup to take: {}", e.getMessage());
+        }
     }
 
     private Result renew(Path scratch, Duration patience, Duration recheckPeriod) throws IOException {
@@ -91,6 +130,10 @@ public final class ArchiveBackup {
         requireContinues(record.chain(), earlier);
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
             throw refusal("belongs to another fleet");
+        }
+        holdCopy();
+        if (!earlierChain().equals(earlier)) {
+            throw new IOException("another backup has renewed " + copy + " meanwhile; run this one again");
         }
         ArchivedCatalogs copies = new ArchivedCatalogs(guarded);
         // A backup that was killed after its record may have left a longer catalog, which a rewind has cut.
@@ -109,6 +152,10 @@ public final class ArchiveBackup {
                 ? 0
                 : GenerationStart.sharedAmongFirst(LogPage.firstRemembered(earlier), earlier, record.chain());
         long losses = history.copy(paged, patience);
+        if (!hold.wasTaken() && history.lacksReplacedRun()) {
+            throw new IOException("the fleet has replaced runs that this backup could not hold, so the copy still"
+                    + " restores to what it did before; run the backup again");
+        }
         // After the blocks, so that each one that was copied has its mark.
         losses += history.copyAll(ArchiveKeys.STAGED);
         losses += history.copyAll(ArchiveKeys.CLAIMS);
@@ -140,6 +187,7 @@ public final class ArchiveBackup {
 
     /** Lets the fleet delete replaced history again. Any thread may call it. */
     public void release() throws IOException {
+        releaseCopy();
         hold.release();
     }
 
@@ -196,6 +244,7 @@ public final class ArchiveBackup {
 
     private void requireEntitled() throws ArchiveAwayException {
         hold.require();
+        copysHold.require();
         if (hasHadItsOwnFleet()) {
             throw new ArchiveAwayException("a fleet has started on " + copy + ", so the backup has stopped");
         }
@@ -249,8 +298,7 @@ public final class ArchiveBackup {
         }
         // The blocks that a rewind gave up stay in the source's history, as abandoned ones.
         RewindPoint rewind = new LogStamp(Terms.generation(earlier.version()), earlier.settledCount()).cutBy(chain);
-        if (rewind != null
-                && new ArchivedLog(copy, earlier).from(rewind.base().sequence()).contains(rewind.base())) {
+        if (rewind != null && wasRewound(earlier, rewind, chain)) {
             return;
         }
         Settled last = earlier.recentSettled().getLast();
@@ -261,6 +309,16 @@ public final class ArchiveBackup {
                         : GenerationStart.isOutgrown(chain) && beginsWithCopysLog(log, earlier);
         if (!continues) {
             throw refusal("has blocks that are not in the source's history, as after a restore from an older backup");
+        }
+    }
+
+    private boolean wasRewound(Chain earlier, RewindPoint rewind, Chain chain) throws IOException {
+        try {
+            return new ArchivedLog(copy, earlier).from(rewind.base().sequence()).contains(rewind.base());
+        } catch (LogGapException e) {
+            BlockInfo last = earlier.recentSettled().getLast().block();
+            Settled again = new ArchivedLog(source, chain).find(last.hash());
+            return again != null && again.block().equals(last);
         }
     }
 

@@ -3,7 +3,6 @@ package tipfleet.backup;
 import static tipfleet.backup.ObjectCopier.TIMEOUT;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchiveRefusedException;
+import tipfleet.storage.archive.Heartbeat;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.RecoveryKeys;
@@ -140,6 +140,13 @@ public final class HistoryCopy {
         return losses;
     }
 
+    /** Whether a run that could not be copied is one that the source's fleet has merged since, and so may have deleted. */
+    public boolean lacksReplacedRun() throws IOException {
+        List<SizedRun> present = new ArchivedCatalogs(source, chain).read().allRuns();
+        Set<SortedRun> whole = Set.copyOf(wholeRuns);
+        return catalog.allRuns().stream().anyMatch(each -> !whole.contains(each.run()) && !present.contains(each));
+    }
+
     /** Makes the catalog the copy's. Call it just before the record is written. */
     public void commit() throws IOException {
         if (catalog.top() != null) {
@@ -236,7 +243,7 @@ public final class HistoryCopy {
         if (whole) {
             wholeRuns.add(run);
         } else if (run.kind().equals(Indexes.BLOCKS) && isNewToARestorableCopy(run)) {
-            // Such a run cannot be cut again, so the new catalog would be of no use.
+            // The new catalog would hide the sound runs that the copy has of those headers.
             throw new IOException("the archive's " + run
                     + " is damaged, so the copy keeps its runs, and still restores to what it did before");
         }
@@ -322,7 +329,7 @@ public final class HistoryCopy {
             } else if (lastLook) {
                 return;
             } else {
-                rest(LOOK_INTERVAL);
+                Heartbeat.rest(LOOK_INTERVAL);
             }
         }
     }
@@ -397,15 +404,6 @@ public final class HistoryCopy {
                 .endsWith("."
                         + HexFormat.of().formatHex(ChunkDigests.of(file).root().toBytes()))) {
             throw new DamagedFileException(key + " does not match its digest");
-        }
-    }
-
-    static void rest(Duration time) throws InterruptedIOException {
-        try {
-            Thread.sleep(time);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the backup was interrupted");
         }
     }
 }

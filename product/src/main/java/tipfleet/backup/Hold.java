@@ -5,114 +5,113 @@ import static tipfleet.backup.ObjectCopier.TIMEOUT;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Optional;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Heartbeat;
 import tipfleet.storage.archive.ObjectStore;
 
 /**
- * One backup's hold on its source. It keeps the fleet from deleting history, and other backups from running.
+ * One backup's hold on a place, which keeps other backups from running. That on the source also keeps the fleet from deleting history.
  *
- * <p>A backup that finds another's heartbeat still changing gives way. Otherwise it takes the hold, since the other may have been killed. If
+ * <p>A backup that finds another's {@link Heartbeat} gives way. Otherwise it takes the hold, since the other may have been killed. If
  * that was only paused, it finds out by {@link #require}. So no clock decides what is safe, and only a start writes the hold.
  */
 final class Hold {
     private static final Logger LOG = LoggerFactory.getLogger(Hold.class);
-    private static final String HEARTBEAT = ArchiveKeys.HOLD + "-heartbeat";
-    private static final Duration BEAT = Duration.ofSeconds(1);
-    private static final int MISSED_BEATS = 5;
 
-    private final ObjectStore source;
-    private final byte[] id = randomBytes();
+    private final ObjectStore place;
+    private final String key;
+    private final String beatKey;
+    private final byte[] id = UUID.randomUUID().toString().getBytes(UTF_8);
+    private long beats;
+    private boolean wasTried;
+    private volatile boolean taken;
     private boolean released;
 
-    interface Work<R> {
-        R run() throws IOException;
+    Hold(ObjectStore place, String key) {
+        this.place = place;
+        this.key = key;
+        beatKey = key + "-heartbeat";
     }
 
-    Hold(ObjectStore source) {
-        this.source = source;
-    }
-
-    /** Takes the hold for that work, and leaves it in place. */
-    <R> R during(Work<R> work) throws IOException {
-        refuseIfAnotherRuns();
-        take();
-        try (ScheduledExecutorService heart = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = heart.scheduleWithFixedDelay(this::beat, 0, BEAT.toMillis(), TimeUnit.MILLISECONDS);
-            return work.run();
-        } finally {
-            stopBeating();
+    void refuseIfAnotherRuns() throws IOException {
+        OptionalLong first = count(beatKey);
+        if (first.isPresent()
+                && Heartbeat.findLiving(Map.of(beatKey, first.getAsLong()), this::count, Heartbeat.SILENCE)
+                        .isPresent()) {
+            throw new IOException("another backup is running on " + place + "; run this one when it has ended");
         }
     }
 
-    /** One place may have many names, so this also tells whether a copy is the source. */
-    boolean isIn(ObjectStore place) throws ArchiveAwayException {
-        return Arrays.equals(id, place.get(ArchiveKeys.HOLD, TIMEOUT).orElse(null));
-    }
-
-    void require() throws ArchiveAwayException {
-        if (!isIn(source)) {
-            throw new ArchiveAwayException(
-                    "this backup has lost its hold on " + source + ", as when a later one takes over");
-        }
-    }
-
-    /** Any thread may call it. */
-    synchronized void release() throws IOException {
-        released = true;
-        if (isIn(source)) {
-            source.delete(HEARTBEAT, TIMEOUT);
-            source.delete(ArchiveKeys.HOLD, TIMEOUT);
-        }
-    }
-
-    private void refuseIfAnotherRuns() throws IOException {
-        Optional<byte[]> first = source.get(HEARTBEAT, TIMEOUT);
-        for (int missed = 0; first.isPresent() && missed < MISSED_BEATS; missed++) {
-            HistoryCopy.rest(BEAT);
-            if (!Arrays.equals(first.get(), source.get(HEARTBEAT, TIMEOUT).orElse(first.get()))) {
-                throw new IOException("another backup of " + source + " is running; run this one when it has ended");
-            }
-        }
-    }
-
-    private synchronized void take() throws IOException {
+    synchronized void take() throws IOException {
         if (released) {
             throw new InterruptedIOException("the backup was interrupted");
         }
-        source.put(ArchiveKeys.HOLD, id, TIMEOUT);
+        wasTried = true;
+        place.put(key, id, TIMEOUT);
+        taken = true;
     }
 
-    private synchronized void beat() {
+    boolean wasTaken() {
+        return taken;
+    }
+
+    /** One place may have many names, so this also tells whether a copy is the source. */
+    boolean isIn(ObjectStore other) throws ArchiveAwayException {
+        return Arrays.equals(id, other.get(key, TIMEOUT).orElse(null));
+    }
+
+    /** Throws if it was taken, and has been lost since. */
+    void require() throws ArchiveAwayException {
+        if (taken && !isIn(place)) {
+            throw new ArchiveAwayException(
+                    "this backup has lost its hold on " + place + ", as when a later one takes over");
+        }
+    }
+
+    synchronized void beat() {
         try {
-            if (isIn(source)) {
-                source.put(HEARTBEAT, randomBytes(), TIMEOUT);
+            if (taken && isIn(place)) {
+                place.put(
+                        beatKey,
+                        ByteBuffer.allocate(Long.BYTES).putLong(++beats).array(),
+                        TIMEOUT);
             }
         } catch (ArchiveAwayException e) {
             LOG.debug("missed a heartbeat: {}", e.getMessage());
         }
     }
 
-    private void stopBeating() {
+    /** Spares the next backup its wait. */
+    void endBeats() {
         try {
-            if (isIn(source)) {
-                source.delete(HEARTBEAT, TIMEOUT);
+            if (taken && isIn(place)) {
+                place.delete(beatKey, TIMEOUT);
             }
         } catch (ArchiveAwayException e) {
             LOG.debug("leaving the heartbeat for the release: {}", e.getMessage());
         }
     }
 
-    private static byte[] randomBytes() {
-        return UUID.randomUUID().toString().getBytes(UTF_8);
+    /** Any thread may call it. */
+    synchronized void release() throws IOException {
+        released = true;
+        if (wasTried && isIn(place)) {
+            place.delete(beatKey, TIMEOUT);
+            place.delete(key, TIMEOUT);
+        }
+    }
+
+    private OptionalLong count(String object) throws IOException {
+        return place.get(object, TIMEOUT).stream()
+                .mapToLong(bytes ->
+                        ByteBuffer.wrap(Arrays.copyOf(bytes, Long.BYTES)).getLong())
+                .findFirst();
     }
 }

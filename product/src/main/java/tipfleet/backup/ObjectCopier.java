@@ -29,7 +29,7 @@ import tipfleet.storage.parity.ScratchFiles;
 final class ObjectCopier {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** A backup's link may be slow. */
+    /** A backup's link may be slow, and in a versioned bucket a listing passes every delete marker. */
     private static final Duration TRANSFER_TIMEOUT = Duration.ofHours(1);
 
     static final int TRANSFERS_AT_ONCE = 16;
@@ -160,7 +160,7 @@ final class ObjectCopier {
     }
 
     private static Map<String, Long> sizes(ObjectStore store, String prefix) throws IOException {
-        return store.listAll(prefix, TIMEOUT).stream()
+        return store.listAll(prefix, TRANSFER_TIMEOUT).stream()
                 .collect(Collectors.toMap(StoredObject::key, StoredObject::sizeBytes, Long::max, HashMap::new));
     }
 }

@@ -17,6 +17,7 @@ import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Heartbeat;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.build.BulkBuilder;
 import tipfleet.storage.run.Catalog;
@@ -49,7 +50,7 @@ public final class BulkImport implements AutoCloseable {
 
     public BulkImport(
             ObjectStore store, FleetId fleet, RunPolicy policy, ImportShare share, int jobCount, Path scratch) {
-        this(store, fleet, policy, share, jobCount, scratch, ImportClaim.SILENCE);
+        this(store, fleet, policy, share, jobCount, scratch, Heartbeat.SILENCE);
     }
 
     /** @param silence how long an import must give no sign of life, before another replaces it */

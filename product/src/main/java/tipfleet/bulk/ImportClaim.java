@@ -6,15 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Heartbeat;
 import tipfleet.storage.archive.ObjectStore;
 
 /**
@@ -30,10 +29,7 @@ import tipfleet.storage.archive.ObjectStore;
  * </ul>
  */
 final class ImportClaim implements AutoCloseable {
-    static final Duration SILENCE = Duration.ofSeconds(6);
-
     private static final Logger LOG = LoggerFactory.getLogger(ImportClaim.class);
-    private static final int BEATS_PER_SILENCE = 8;
     private static final String DECISIONS = "decisions/";
 
     final ImportNotes<ImportManifest> manifests;
@@ -43,7 +39,7 @@ final class ImportClaim implements AutoCloseable {
     final Map<ImportAttempt, ImportManifest> before = new HashMap<>();
 
     private final ImportNotes<Hash> decisions;
-    private final ScheduledExecutorService heart;
+    private final Heartbeat heart;
     private ImportManifest manifest = ImportManifest.NEW;
     private volatile boolean replaced;
 
@@ -61,10 +57,7 @@ final class ImportClaim implements AutoCloseable {
         awaitSilence(silence);
 
         update(UnaryOperator.identity());
-        long beatNanos = silence.toNanos() / BEATS_PER_SILENCE;
-        heart = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("import-claim").daemon().factory());
-        var _ = heart.scheduleWithFixedDelay(this::beat, beatNanos, beatNanos, TimeUnit.NANOSECONDS);
+        heart = new Heartbeat(silence, this::beat);
     }
 
     /** One that is damaged reads as new, until its next beat. */
@@ -130,26 +123,20 @@ final class ImportClaim implements AutoCloseable {
         }
     }
 
-    /** A killed process may have one write under way, so it takes two to show life. */
     private void awaitSilence(Duration silence) throws IOException {
-        long endNanos = System.nanoTime() + silence.toNanos();
-        Map<ImportAttempt, ImportManifest> rivals = new HashMap<>(before);
+        Map<ImportAttempt, Long> rivals = new HashMap<>();
+        before.forEach((each, its) -> rivals.put(each, its.beat()));
         rivals.keySet().removeIf(each -> !each.share().excludes(attempt.share()));
-        for (boolean isLast = false; !isLast && !rivals.isEmpty(); ) {
-            isLast = System.nanoTime() - endNanos >= 0;
-            for (var rival : Map.copyOf(rivals).entrySet()) {
-                ImportManifest now = read(rival.getKey());
-                if (now.ended()) {
-                    rivals.remove(rival.getKey());
-                } else if (now.beat() >= rival.getValue().beat() + 2) {
-                    throw new SetupException(
-                            "another import is running on the archive %s, as share %s; wait for it, or stop it"
-                                    .formatted(
-                                            manifests.archive(), rival.getKey().share()));
-                }
-            }
-            ImportJobs.pause(rivals.isEmpty() ? Duration.ZERO : silence.dividedBy(2 * BEATS_PER_SILENCE));
+        Optional<ImportAttempt> living = Heartbeat.findLiving(rivals, this::beats, silence);
+        if (living.isPresent()) {
+            throw new SetupException("another import is running on the archive %s, as share %s; wait for it, or stop it"
+                    .formatted(manifests.archive(), living.get().share()));
         }
+    }
+
+    private OptionalLong beats(ImportAttempt other) throws IOException {
+        ImportManifest now = read(other);
+        return now.ended() ? OptionalLong.empty() : OptionalLong.of(now.beat());
     }
 
     private void beat() {

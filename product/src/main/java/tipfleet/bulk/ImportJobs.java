@@ -50,13 +50,6 @@ final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {
         }
     }
 
-    static void pause(Duration time) throws InterruptedIOException {
-        LockSupport.parkNanos(time.toNanos());
-        if (Thread.currentThread().isInterrupted()) {
-            throw new InterruptedIOException("the import is stopping");
-        }
-    }
-
     /** Among millions of requests to a bucket, some fail. */
     static <T> T retrying(Work<T> task) throws IOException {
         for (int tries = 1; ; tries++) {

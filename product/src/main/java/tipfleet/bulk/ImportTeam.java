@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.archive.Heartbeat;
 
 /** The machines of an import, as one of them sees them. They meet through their manifests and notes. One thread owns it. */
 final class ImportTeam {
@@ -155,6 +156,6 @@ final class ImportTeam {
 
     private void waitFor(int machine) throws IOException {
         progress.doing("waiting for share " + share.ofMachine(machine));
-        ImportJobs.pause(LOOK_INTERVAL);
+        Heartbeat.rest(LOOK_INTERVAL);
     }
 }

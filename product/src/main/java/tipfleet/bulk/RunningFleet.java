@@ -9,6 +9,7 @@ import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Heartbeat;
 
 /** The fleet that gets a past, through its coordinators. */
 public final class RunningFleet implements PastImport.Fleet {
@@ -41,7 +42,7 @@ public final class RunningFleet implements PastImport.Fleet {
             if (recorded != null && recorded.past() != null && recorded.past().firstHeight() <= past.firstHeight()) {
                 return;
             }
-            ImportJobs.pause(LOOK_INTERVAL);
+            Heartbeat.rest(LOOK_INTERVAL);
         }
         throw new IOException("the coordinator has not recorded the import in the archive yet; run it again");
     }
@@ -56,7 +57,7 @@ public final class RunningFleet implements PastImport.Fleet {
                     throw e.status() == 409 ? new SetupException(String.valueOf(e.getMessage()), e) : e;
                 }
                 bulk.progress.doing("waiting, since " + e.getMessage());
-                ImportJobs.pause(LOOK_INTERVAL);
+                Heartbeat.rest(LOOK_INTERVAL);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException("the import is stopping");

@@ -1,6 +1,5 @@
 package tipfleet.backup;
 
-import tipfleet.coordinator.node.SpareRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -19,9 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
-import tipfleet.coordinator.raft.Generation;
-import tipfleet.coordinator.raft.LogPosition;
-import tipfleet.coordinator.raft.RecoveryArchive.Listing;
+import tipfleet.coordinator.node.SpareRecord;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
@@ -51,7 +48,6 @@ import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreSettings;
 import tipfleet.storage.store.Stores;
-import tipfleet.testing.KnownIssue;
 
 /** Backups of an archive that a small fleet is writing. */
 class ArchiveBackupTest extends BackedUpFleet {

@@ -3,7 +3,6 @@ package tipfleet.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
 
@@ -47,7 +46,7 @@ import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogPages;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
-import tipfleet.testing.KnownIssue;
+import tipfleet.storage.store.BlockExport;
 
 /** Backups onto a good copy that are killed, overlap, or find it damaged. */
 class RepeatedBackupTest extends BackedUpFleet {
@@ -164,11 +163,100 @@ class RepeatedBackupTest extends BackedUpFleet {
         record();
         source.setFull(true);
 
-        ArchiveAwayException refusal = catchThrowableOfType(ArchiveAwayException.class, () -> backUp(source));
+        assertThat(backUp(source).losses()).isZero();
 
-        Chain copied = ArchiveRecords.newestChain(copy);
-        KnownIssue.shows(() ->
-                assertThat(copied.tip()).as("the copy's tip, after %s", refusal).isEqualTo(chain.tip()));
+        assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    @Test
+    void oneWithoutAHoldKeepsTheRestorePointIfTheFleetDeletesItsRuns() throws IOException {
+        Chain first = backUp(source).chain();
+        serve(3);
+        record();
+        List<String> runs = source.keys().stream()
+                .filter(key -> key.matches("runs/.*HISTORY.*"))
+                .toList();
+        AtomicBoolean merged = new AtomicBoolean();
+        ObjectStore slow = watched(readOnly(source), call -> {
+            if (call.startsWith("list") && call.endsWith(" blocks/") && !merged.getAndSet(true)) {
+                serve(14);
+                record();
+                Parallel.forEach(runs, 1, key -> source.delete(key, TIMEOUT));
+            }
+        });
+
+        assertThatThrownBy(() -> backUp(slow)).hasMessageContaining("could not hold");
+
+        assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(first);
+        assertThat(backUp(readOnly(source)).losses()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoBackupsAreKeptApartThoughOnlyOneCanHoldTheSource(boolean isThePausedOne) throws IOException {
+        backUp(source);
+        serve(3);
+        record();
+        AtomicBoolean paused = new AtomicBoolean();
+        ObjectStore overtaken = watched(copy, call -> {
+            if (call.matches("put .*heartbeat")) {
+                throw new ArchiveAwayException("paused");
+            } else if (call.startsWith("put catalogs/") && !paused.getAndSet(true)) {
+                serve(11);
+                record();
+                FakeObjectStore snapshot = cloneOf(source);
+                snapshot.delete("hold-heartbeat", TIMEOUT);
+                backUp(isThePausedOne ? readOnly(snapshot) : source);
+            }
+        });
+
+        assertThatThrownBy(() -> backUp(isThePausedOne ? source : readOnly(source), overtaken))
+                .hasMessageContaining("lost its hold");
+
+        assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    @Test
+    void aCopyAmongDeleteMarkersIsRenewedExportedAndRestored() throws IOException {
+        serve(5);
+        record();
+        backUp(source);
+        copy.keepVersions(100);
+        for (int old = 0; old <= 100; old++) {
+            copy.delete("catalogs/1/older/" + old, TIMEOUT);
+        }
+        serve(5);
+        record();
+
+        assertThat(backUp(source).chain()).isEqualTo(chain);
+
+        assertThat(copy.slowListings()).isNotEmpty();
+        assertThat(backUp(copy, new FakeObjectStore()).chain()).isEqualTo(chain);
+        assertThat(BlockExport.from(null, copy).chain(head.hash())).hasSameSizeAs(ledger);
+        assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    @Test
+    void aCopyWhoseLogHasAGapIsRenewedAfterARewindIntoIt() throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.ONE));
+        serve(4);
+        serveBeyondTheChainsMemory();
+        serveBeyondTheChainsMemory();
+        backUp(source);
+        Parallel.forEach(copy.listAll(LogPages.PREFIX, TIMEOUT), 1, page -> copy.delete(page.key(), TIMEOUT));
+        finishRewind(beginRewind(20));
+
+        assertThat(backUp(source).chain()).isEqualTo(chain);
+
+        assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    private static ObjectStore readOnly(ObjectStore place) {
+        return watched(place, call -> {
+            if (call.matches("(put|delete).*")) {
+                throw new ArchiveAwayException("access denied");
+            }
+        });
     }
 
     @ParameterizedTest

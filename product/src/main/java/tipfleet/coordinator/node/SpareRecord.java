@@ -20,10 +20,12 @@ public final class SpareRecord {
         if (!RecoveryKeys.RECORDS.newest(archive, 1, TIMEOUT).isEmpty()) {
             return;
         }
-        ArchiveRecords.Stored spare = ArchiveRecords.recordIn(archive, ArchiveKeys.SPARE_RECORD).orElse(null);
+        ArchiveRecords.Stored spare =
+                ArchiveRecords.recordIn(archive, ArchiveKeys.SPARE_RECORD).orElse(null);
         if (spare != null
                 && RecoveryKeys.CLAIMS.newest(archive, 1, TIMEOUT).stream()
-                        .allMatch(claim -> ArchiveKeys.claimGeneration(claim) <= spare.record().position().generation())) {
+                        .allMatch(claim -> ArchiveKeys.claimGeneration(claim)
+                                <= spare.record().position().generation())) {
             LOG.warn("the archive has lost {}; restoring from its spare", spare.key());
             archive.put(spare.key(), spare.content().array(), TIMEOUT);
         }

@@ -79,7 +79,13 @@ public final class FolderStore implements ObjectStore {
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        write(key, () -> new ByteArrayInputStream(content), Checksum.of(content), FolderStore::linkIfAbsent, key.equals(ArchiveKeys.MARKER), timeout);
+        write(
+                key,
+                () -> new ByteArrayInputStream(content),
+                Checksum.of(content),
+                FolderStore::linkIfAbsent,
+                key.equals(ArchiveKeys.MARKER),
+                timeout);
     }
 
     @Override
@@ -108,7 +114,11 @@ public final class FolderStore implements ObjectStore {
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
         Path file = file(key);
-        return calls.download(key, target, timeout, out -> read(file, () -> Files.copy(file, out)).isPresent());
+        return calls.download(
+                key,
+                target,
+                timeout,
+                out -> read(file, () -> Files.copy(file, out)).isPresent());
     }
 
     @Override
@@ -118,13 +128,16 @@ public final class FolderStore implements ObjectStore {
                 "look up " + key,
                 timeout,
                 () -> inRoot(folder -> {
-            Optional<StoredObject> found = folder.attributes(file).map(attributes -> describe(key, attributes));
-            // Its writer may have died before syncing the name, and the caller may now drop the last other copy.
-            return found.isEmpty() ? found : ifPresent(() -> {
-                folder.syncFoldersOf(file);
-                return found.get();
-            });
-        }));
+                    Optional<StoredObject> found = folder.attributes(file).map(attributes -> describe(key, attributes));
+                    // Its writer may have died before syncing the name, and the caller may now drop the last other
+                    // copy.
+                    return found.isEmpty()
+                            ? found
+                            : ifPresent(() -> {
+                                folder.syncFoldersOf(file);
+                                return found.get();
+                            });
+                }));
     }
 
     @Override
@@ -134,9 +147,10 @@ public final class FolderStore implements ObjectStore {
             List<StoredObject> page = new ArrayList<>();
             String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
             return inRoot(open -> {
-                collect(open, folder, prefix, afterKey == null ? "" : afterKey, limit, page);
-                return Optional.of(page);
-            }).orElse(page);
+                        collect(open, folder, prefix, afterKey == null ? "" : afterKey, limit, page);
+                        return Optional.of(page);
+                    })
+                    .orElse(page);
         });
     }
 
@@ -170,7 +184,13 @@ public final class FolderStore implements ObjectStore {
         return root.toString();
     }
 
-    private void write(String key, Callable<InputStream> content, Checksum checksum, Naming naming, boolean beginsArchive, Duration timeout)
+    private void write(
+            String key,
+            Callable<InputStream> content,
+            Checksum checksum,
+            Naming naming,
+            boolean beginsArchive,
+            Duration timeout)
             throws ArchiveAwayException {
         Path file = file(key);
         calls.call("write " + key, timeout, () -> {
@@ -243,7 +263,8 @@ public final class FolderStore implements ObjectStore {
     }
 
     /** Adds the objects under a folder, which is empty for the root and otherwise ends in a slash. */
-    private void collect(OpenFolder open, String folder, String prefix, String after, int limit, List<StoredObject> page)
+    private void collect(
+            OpenFolder open, String folder, String prefix, String after, int limit, List<StoredObject> page)
             throws IOException {
         for (String entry : ifPresent(() -> entries(open, folder, prefix)).orElse(List.of())) {
             if (page.size() == limit) {
@@ -254,8 +275,7 @@ public final class FolderStore implements ObjectStore {
                     collect(open, entry, prefix, after, limit, page);
                 }
             } else if (entry.compareTo(after) > 0) {
-                open.attributes(root.resolve(entry))
-                        .ifPresent(attributes -> page.add(describe(entry, attributes)));
+                open.attributes(root.resolve(entry)).ifPresent(attributes -> page.add(describe(entry, attributes)));
             }
         }
     }
@@ -267,7 +287,8 @@ public final class FolderStore implements ObjectStore {
             for (Path path : paths) {
                 String key = folder + path.getFileName();
                 if (key.startsWith(prefix) && ArchiveKeys.isKey(key)) {
-                    open.attributes(root.resolve(key)).ifPresent(found -> entries.add(found.isDirectory() ? key + "/" : key));
+                    open.attributes(root.resolve(key))
+                            .ifPresent(found -> entries.add(found.isDirectory() ? key + "/" : key));
                 }
             }
         }
@@ -312,7 +333,10 @@ public final class FolderStore implements ObjectStore {
 
     private void requireMounted(boolean isMounted) throws IOException {
         if (!isMounted) {
-            throw new FileSystemException(root.toString(), null, "it has no marker, so it is empty, not mounted or the wrong place; check --archive");
+            throw new FileSystemException(
+                    root.toString(),
+                    null,
+                    "it has no marker, so it is empty, not mounted or the wrong place; check --archive");
         }
     }
 

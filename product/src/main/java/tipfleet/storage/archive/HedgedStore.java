@@ -1,7 +1,6 @@
 package tipfleet.storage.archive;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,16 +14,14 @@ import tipfleet.runtime.os.Parallel;
  * Sends a small request once more when it has taken twice as long as usual, and takes the first answer. A bucket's slow requests are
  * mostly chance, so that cuts their tail. The slower copy of a write may land after the call has returned, so a key must name its content.
  */
-final class HedgedStore implements ObjectStore {
+final class HedgedStore extends ForwardingStore {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-    private final ObjectStore store;
 
     /** A moving mean. Threads may lose each other's samples. */
     private volatile long usualNanos = LEAST_PATIENCE_NANOS;
 
     HedgedStore(ObjectStore store) {
-        this.store = store;
+        super(store);
     }
 
     @Override
@@ -44,46 +41,6 @@ final class HedgedStore implements ObjectStore {
     public List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
             throws ArchiveAwayException {
         return hedge(timeout, left -> store.list(prefix, afterKey, limit, left));
-    }
-
-    @Override
-    public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        store.put(key, file, checksum, timeout);
-    }
-
-    @Override
-    public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        store.putIfAbsent(key, content, timeout);
-    }
-
-    @Override
-    public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
-        return store.get(key, offset, length, timeout);
-    }
-
-    @Override
-    public boolean download(String key, Path target, Duration timeout) throws IOException {
-        return store.download(key, target, timeout);
-    }
-
-    @Override
-    public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
-        return store.stat(key, timeout);
-    }
-
-    @Override
-    public void delete(String key, Duration timeout) throws ArchiveAwayException {
-        store.delete(key, timeout);
-    }
-
-    @Override
-    public void close() {
-        store.close();
-    }
-
-    @Override
-    public String toString() {
-        return store.toString();
     }
 
     private <T> T hedge(Duration timeout, Parallel.Call<Duration, T> request) throws ArchiveAwayException {

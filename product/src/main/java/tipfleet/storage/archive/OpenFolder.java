@@ -1,6 +1,5 @@
 package tipfleet.storage.archive;
 
-import tipfleet.runtime.os.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,11 +13,13 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 import java.util.Set;
+import tipfleet.runtime.os.DurableFiles;
 
 /**
  * The folder that a path led to at one moment. Whatever is mounted there or taken away afterwards, every look goes to that same folder. A
  * file system without such handles, unlike Linux's, is asked by path. One thread owns it.
  */
+@SuppressWarnings("StreamResourceLeak") // It closes its own handle, and callers close the entries.
 final class OpenFolder implements Closeable {
     private final Path root;
     private final DirectoryStream<Path> handle;

@@ -75,7 +75,8 @@ public final class ArchivedCatalogs {
                 archive,
                 new FleetStanding(archive, _ -> LogWitness.Testimony.CANNOT_SAY),
                 Catalog.EMPTY,
-                Indexes.STANDARD);
+                Indexes.STANDARD,
+                true);
     }
 
     /** Those of that chain's history. */
@@ -86,11 +87,16 @@ public final class ArchivedCatalogs {
 
     /** For a store, which begins with the catalog in its folder. */
     public ArchivedCatalogs(ObjectStore archive, FleetStanding standing, Catalog adopted, Indexes indexes) {
+        this(archive, standing, adopted, indexes, false);
+    }
+
+    private ArchivedCatalogs(
+            ObjectStore archive, FleetStanding standing, Catalog adopted, Indexes indexes, boolean isForOneLook) {
         this.indexes = indexes;
         this.newest = adopted;
         this.standing = standing;
         this.archive = archive;
-        listing = new CatalogListing(archive, standing);
+        listing = new CatalogListing(archive, standing, isForOneLook);
     }
 
     /** All that the archive's newest catalogs say now. */

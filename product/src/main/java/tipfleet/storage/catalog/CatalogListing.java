@@ -34,11 +34,14 @@ final class CatalogListing {
 
     private final ObjectStore archive;
     private final FleetStanding standing;
+    private final boolean isForOneLook;
 
     /** Whether a listing has failed, as one does that has too few catalogs to end before the delete markers behind them. */
     private volatile boolean runsOut;
 
-    CatalogListing(ObjectStore archive, FleetStanding standing) {
+    /** @param isForOneLook for a tool, which unlike a replica has no next turn in which to list another way */
+    CatalogListing(ObjectStore archive, FleetStanding standing, boolean isForOneLook) {
+        this.isForOneLook = isForOneLook;
         this.archive = archive;
         this.standing = standing;
     }
@@ -49,14 +52,18 @@ final class CatalogListing {
     }
 
     List<StoredObject> newest(int count, Duration timeout) throws IOException {
-        List<StoredObject> listed = runsOut && standing.isLeased() ? bySpans(count, timeout) : null;
+        List<StoredObject> listed =
+                runsOut && standing.isLeased() ? bySpans(standing.chain().settledCount(), count, timeout) : null;
         if (listed == null) {
             try {
                 listed = fromStart(count, timeout);
                 runsOut = false;
             } catch (ArchiveAwayException e) {
                 runsOut = true;
-                throw e;
+                listed = isForOneLook ? fromBest(count, timeout) : null;
+                if (listed == null) {
+                    throw e;
+                }
             }
         } else if (own(listed).size() > count) {
             runsOut = false;
@@ -65,16 +72,34 @@ final class CatalogListing {
         return bestFirst(listed);
     }
 
+    /** A listing of one key ends at the second catalog, and so tells a reader with an old chain where to begin. Null if it finds none. */
+    private @Nullable List<StoredObject> fromBest(int count, Duration timeout) throws IOException {
+        for (CatalogFormat format : CatalogFormat.values()) {
+            List<StoredObject> best = archive.list(format.prefix(), null, 1, timeout);
+            if (!best.isEmpty()) {
+                return CatalogFormat.isCatalog(best.getFirst().key())
+                        ? bySpans(settledCount(best.getFirst()), count, timeout)
+                        : null;
+            }
+        }
+        return null;
+    }
+
     /**
-     * Goes down from the chain's last entry, so only a reader that is in touch with the coordinator may use it. It stops at the first empty
-     * span behind a catalog. Null if it gives up before it has found one.
+     * Goes down from that many entries, above which no catalog may count. It stops at the first empty span behind a catalog that is not beyond the chain. Null if
+     * it gives up before it has found one.
      */
-    private @Nullable List<StoredObject> bySpans(int count, Duration timeout) throws IOException {
+    private @Nullable List<StoredObject> bySpans(long settledCount, int count, Duration timeout) throws IOException {
         List<StoredObject> listed = new ArrayList<>();
-        long top = standing.chain().settledCount() / CatalogFormat.SPAN_ENTRIES;
+        long known =
+                standing.chain().tip() == null ? settledCount : standing.chain().settledCount();
+        long top = settledCount / CatalogFormat.SPAN_ENTRIES;
         for (long span = top; span >= 0 && own(listed).size() <= count; span--) {
             boolean isEmpty = !listed.addAll(span(span * CatalogFormat.SPAN_ENTRIES, timeout));
-            if (isEmpty && !own(listed).isEmpty()) {
+            if (isEmpty
+                    && own(listed).stream()
+                            .anyMatch(each -> settledCount(each) / CatalogFormat.SPAN_ENTRIES
+                                    <= known / CatalogFormat.SPAN_ENTRIES)) {
                 break;
             } else if (isEmpty && top - span >= MOST_EMPTY_SPANS) {
                 return null;

@@ -1,13 +1,5 @@
 package tipfleet.storage.archive;
 
-import java.nio.file.StandardCopyOption;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.Set;
-import java.util.Random;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
@@ -17,13 +9,21 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import tipfleet.testing.CrashableDisk;
 import tipfleet.testing.PowerCuts;
@@ -191,8 +191,12 @@ class FolderStoreTest extends ObjectStoreContract {
             try {
                 for (int round = 0; round < 1_500; round++) {
                     String key = "new-" + round;
-                    noteIfFalse(wrong, "read", () -> archive.get("kept/a", TIMEOUT).isPresent());
-                    noteIfFalse(wrong, "listing", () -> archive.listAll("kept/", TIMEOUT).size() == 2);
+                    noteIfFalse(
+                            wrong, "read", () -> archive.get("kept/a", TIMEOUT).isPresent());
+                    noteIfFalse(
+                            wrong,
+                            "listing",
+                            () -> archive.listAll("kept/", TIMEOUT).size() == 2);
                     noteIfFalse(wrong, "write", () -> {
                         archive.put(key, DIGITS, TIMEOUT);
                         return Files.exists(real.resolve(key));
