@@ -61,6 +61,7 @@
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
 - [A pinned call at an older block read that whole block](pinned-call-reads-whole-block.md)
+- [After a restart on a ledger with many logs, histories and counts were refused](restart-refuses-histories.md)
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)
 - [On anvil, a pinned call sometimes answered from the next block, and named the tip](pinned-call-sees-next-block.md)
 - [A pinned call with a malformed blockHash was answered from another block](pinned-call-takes-any-block-hash.md)

@@ -88,6 +88,11 @@ public final class Duties {
         return place >= 0;
     }
 
+    /** Whether at least half of the fleet keeps up with the tip, besides this replica. */
+    public boolean othersServe() {
+        return 2 * (activeBefore[fleetSize()] - (isActive() ? 1 : 0)) >= fleetSize();
+    }
+
     /** Whether the other duties keep the same parts. Most changes of the roster move only turns. */
     public boolean keepsSameAs(Duties other) {
         return isShared() == other.isShared()

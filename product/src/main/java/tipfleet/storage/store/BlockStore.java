@@ -73,6 +73,7 @@ public final class BlockStore implements AutoCloseable {
     private final SharedHistory history;
     private final SealedHistory sealed;
     private final Archiver archiver;
+    private final EventsWarmUp warmUp;
     private final WindowRoom room;
     private final HistoryJobs jobs;
     private final Upkeep upkeep;
@@ -140,6 +141,7 @@ public final class BlockStore implements AutoCloseable {
         jobs = new HistoryJobs(
                 history, archive, standing, uploader, cache, folder.staging(), budget, settings.policy(), counters);
         archiver = new Archiver(history, jobs, standing, settler, settings.policy(), budget, timing);
+        warmUp = new EventsWarmUp(sealed.scans().events(), timing);
         upkeep = new Upkeep(
                 jobs,
                 standing,
@@ -309,7 +311,7 @@ public final class BlockStore implements AutoCloseable {
                         .toList(),
                 !window.isIndexed(),
                 window.catalog().settledCount(),
-                archiver.isWarming(),
+                warmUp.goesOn(window, history.duties()) || archiver.isWarming(),
                 !room.offloaded().isEmpty(),
                 budget.isFull());
     }

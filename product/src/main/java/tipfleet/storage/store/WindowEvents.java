@@ -5,10 +5,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -31,7 +31,7 @@ final class WindowEvents {
     private static final int TRANSACTIONS_PER_TURN = 512;
 
     private final BlockFiles files;
-    private final Set<BlockInfo> tried = new HashSet<>();
+    private final Set<BlockInfo> tried = ConcurrentHashMap.newKeySet();
     private final AsyncCache<BlockInfo, BlockEvents> read = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHE_BYTES)
@@ -92,6 +92,12 @@ final class WindowEvents {
         }
     }
 
+    /** Whether a history would have to wait for one of those blocks, which the task is still to read. */
+    boolean lacksParties(Set<IndexedBlock> window) {
+        return window.stream()
+                .anyMatch(block -> block.hasMember() && !tried.contains(block.info()) && files.isLocal(block.info()));
+    }
+
     /** Forgets the blocks that have left the window, and reads its newest that is still unread. */
     TaskStep step(Set<IndexedBlock> window) throws IOException {
         Set<BlockInfo> blocks = window.stream().map(IndexedBlock::info).collect(Collectors.toSet());
@@ -105,7 +111,6 @@ final class WindowEvents {
         if (next == null) {
             return TaskStep.IDLE;
         }
-        tried.add(next);
         try {
             if (read.getIfPresent(next) == null) {
                 read.put(next, CompletableFuture.completedFuture(read(next)));
@@ -113,6 +118,7 @@ final class WindowEvents {
         } catch (IOException _) {
             // The damage has been noted, and a query reads the block once it is mended.
         }
+        tried.add(next);
         return TaskStep.WORKED;
     }
 }

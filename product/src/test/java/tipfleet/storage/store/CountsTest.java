@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -20,6 +23,7 @@ import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.Indexes;
+import tipfleet.testing.KnownIssue;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
 class CountsTest {
@@ -106,6 +110,19 @@ class CountsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestartedReplicaReadsItsLogsBeforeItServesIfAnotherServesMeanwhile(boolean another) throws IOException {
+        if (another) {
+            fleet.start("replica-1");
+        }
+        restartWithLogs();
+
+        assertThat(fleet.stores.get("replica-0").inventory().warming()).isEqualTo(another);
+        fleet.round();
+        assertThat(fleet.stores.get("replica-0").inventory().warming()).isFalse();
+    }
+
     @Test
     void whatEveryHistoryNeedsOfABusyBlockIsASmallPartOfItsEvents() throws IOException {
         EncodedBlock block = EncodedBlock.of(new TokenLedger().next(2_000));
@@ -113,6 +130,26 @@ class CountsTest {
                 new BlockFile(block.info(), (position, into) -> block.bytes().get((int) position, into)), () -> {});
 
         assertThat(events.derivedParties().sizeBytes()).isPositive().isLessThan(events.sizeBytes() / 8);
+    }
+
+    @Test
+    void aLoneReplicaCountsWithoutWaitingAsSoonAsItHasRestarted() throws IOException {
+        restartWithLogs();
+
+        try (Snapshot snapshot = pinTip()) {
+            KnownIssue.shows(() -> assertThatCode(() -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED))
+                    .doesNotThrowAnyException());
+        }
+    }
+
+    private void restartWithLogs() throws IOException {
+        TokenLedger ledger = new TokenLedger();
+        for (int block = 0; block < 3; block++) {
+            fleet.repost(ledger.next(2_000));
+        }
+        fleet.grow(3);
+        fleet.stop("replica-0");
+        fleet.start("replica-0");
     }
 
     private List<Address> twins(int count) {
