@@ -49,4 +49,4 @@ With five blocks, "rewinds that end higher" passed without a single rewind in it
 
 The obvious way sends the header with every call. That changes the link's frames, and a gateway's cache would need the verdict too. But a fleet's tip never goes back, so a block that it has
 once passed stays passed. A front therefore asks one internal question for each block and event loop, remembers the last 1,024 answers, and treats the requests themselves like any others.
-Streams and WebSockets need the check only as they open. A thousand made-up blocks cost under 1,100 calls, since only one of them watches for a new tip.
+That now holds only for final blocks; a newer one is checked at each tip. Streams and WebSockets need the check only as they open. A thousand made-up blocks cost under 1,100 calls, since only one of them watches for a new tip.

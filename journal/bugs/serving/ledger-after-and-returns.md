@@ -15,6 +15,9 @@ Found by the model checker, when returns and rewinds were added to `RegionsModel
 
 In the model, no answer is then from an earlier turn, with returns and rewinds mixed. Fleets also need no longer hear of two rivals in the same order.
 
+My first version forgot that fronts remember what has passed: a client of A's first turn would have let in one of its second. A verdict on a block that is not final now holds only for its tip.
+So most requests with a recent block make one more call.
+
 The first row also shortens a refusal that a model found while testing forks. After a rewind, a fleet refused its own last tip until that height was finalized, since it looked only among unsettled blocks.
 
 **Cost.** After any fork, a client that names an abandoned block is refused for about 16 blocks, even at the fleet that served it. It was answered at once. No rule can do better with this header: the fleet at B has the same state,

@@ -93,6 +93,7 @@ class RegionsIT {
         Block rival = LEDGER.after(head);
         head = LEDGER.after(head);
         west.publishAndAwaitTip(head);
+        assertAnswered(name(head), head);
         west.publishAndAwaitTip(rival);
         String seen = servedInTheEast(head);
 

@@ -61,13 +61,7 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
                                 at,
                                 source.gate.ledger().warns(),
                                 bodies));
-            case Route.HasPassed(BlockName block) -> {
-                boolean passed = PassedBlocks.isDecided(block.height(), at.tip())
-                        || block.isOnChain(at.snapshot())
-                        || (PassedBlocks.isBeyondReturn(block.height(), at.tip())
-                                && at.snapshot().hasSettled(block.hash()));
-                yield new CallOutcome(tip, new Answer(passed ? Status.OK : Status.NOT_FOUND, ByteBuffer.allocate(0)));
-            }
+            case Route.HasPassed(BlockName block) -> new CallOutcome(tip, judge(block, at).answer());
             case Route.Translated route -> throw new IllegalArgumentException("only a front answers " + route.label());
             case Route.Rpc route -> {
                 RpcHandler.Reply reply = source.rpc.answer(route, call.body().array(), call.position(), at);
@@ -75,5 +69,15 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
                 yield new CallOutcome(reply.namesBlock() ? tip : null, answer);
             }
         };
+    }
+
+    private static Passed judge(BlockName block, Admitted at) {
+        boolean isFinal = PassedBlocks.isBeyondReturn(block.height(), at.tip());
+        if (PassedBlocks.isDecided(block.height(), at.tip())) {
+            return Passed.FOR_GOOD;
+        } else if (block.isOnChain(at.snapshot())) {
+            return isFinal ? Passed.FOR_GOOD : Passed.AT_THIS_TIP;
+        }
+        return isFinal && at.snapshot().hasSettled(block.hash()) ? Passed.FOR_GOOD : Passed.NOT_YET;
     }
 }

@@ -1,14 +1,13 @@
 package tipfleet.serving.http;
 
+import tipfleet.serving.answer.Passed;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +18,11 @@ import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
-import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 
 /**
- * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. Within a generation the tip never goes back (P2), so that need
- * be found out only once for each block and generation, and the requests themselves are then answered like any other. One event loop owns it.
+ * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A final block is
+ * checked once in a generation. A newer one may leave the chain, so its check holds for one tip. One event loop owns it.
  */
 final class LedgerAfter {
     /** The message repeats the code, since JSON-RPC has only a number for that. */
@@ -36,14 +34,18 @@ final class LedgerAfter {
     private static final long LOOK_MILLIS = 10;
     private static final int MOST_REMEMBERED = 1024;
 
-    private record Verdict(BlockName block, long generation) {}
+    /** An older verdict on one tip is likely to be out of date, and its request would then be answered twice. */
+    private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** @param onlyAt null if it holds for every tip of that generation */
+    private record Verdict(long generation, @Nullable TipName onlyAt, long madeNanos) {}
 
     /** Each client has its own, so that none is refused because another has used up its share. */
     private record Question(BlockName block, InetAddress client) {}
 
     private final Backend backend;
     private final EventLoop loop;
-    private final SequencedSet<Verdict> passed = new LinkedHashSet<>();
+    private final SequencedMap<BlockName, Verdict> passed = new LinkedHashMap<>();
     private final SequencedMap<Question, Check> checks = new LinkedHashMap<>();
     private @Nullable TipName lastTip;
     private boolean lookScheduled;
@@ -77,14 +79,14 @@ final class LedgerAfter {
         }
     }
 
-    /** A verdict is used before the request's own proof has come, so the answer counts only if that proof is of the same generation. */
+    /** A verdict is used before the request's own proof has come, so the answer counts only if that proof is of the same generation, or tip. */
     private final class Request implements Recipient {
         final Question question;
         final CallDeadline deadline;
         final long sinceNanos = loop.ticker().nanoTime();
         private final Consumer<Recipient> answerer;
         private final Recipient recipient;
-        private long generation;
+        private @Nullable Verdict verdict;
 
         Request(Question question, CallDeadline deadline, Consumer<Recipient> answerer, Recipient recipient) {
             this.question = question;
@@ -94,8 +96,11 @@ final class LedgerAfter {
         }
 
         void begin() {
-            if (passed.contains(new Verdict(question.block(), backend.generation()))) {
-                passedIn(backend.generation());
+            Verdict known = passed.get(question.block());
+            if (known != null
+                    && known.generation() == backend.generation()
+                    && (known.onlyAt() == null || loop.ticker().nanoTime() - known.madeNanos() < FRESH_NANOS)) {
+                passedBy(known);
                 return;
             }
             Check check = checks.computeIfAbsent(question, Check::new);
@@ -105,8 +110,8 @@ final class LedgerAfter {
             }
         }
 
-        void passedIn(long checkedGeneration) {
-            generation = checkedGeneration;
+        void passedBy(Verdict given) {
+            verdict = given;
             answerer.accept(this);
         }
 
@@ -117,9 +122,11 @@ final class LedgerAfter {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            if (tip == null || generation == backend.generation()) {
+            Verdict used = Objects.requireNonNull(verdict);
+            if (tip == null || (used.generation() == backend.generation() && (used.onlyAt() == null || tip.equals(used.onlyAt())))) {
                 recipient.answered(tip, answer);
             } else {
+                passed.remove(question.block(), used);
                 begin();
             }
         }
@@ -159,15 +166,18 @@ final class LedgerAfter {
             asking = false;
             tip = at;
             lastTip = at;
-            if (answer.status() != Status.OK) {
+            Passed said = Passed.of(answer);
+            if (said == Passed.NOT_YET) {
                 rest();
                 return;
             }
             checks.remove(question);
-            if (passed.add(new Verdict(question.block(), generation)) && passed.size() > MOST_REMEMBERED) {
-                passed.removeFirst();
+            Verdict verdict = new Verdict(generation, said == Passed.FOR_GOOD ? null : at, loop.ticker().nanoTime());
+            passed.putLast(question.block(), verdict);
+            if (passed.size() > MOST_REMEMBERED) {
+                passed.pollFirstEntry();
             }
-            requests.forEach(request -> request.passedIn(generation));
+            requests.forEach(request -> request.passedBy(verdict));
         }
 
         @Override

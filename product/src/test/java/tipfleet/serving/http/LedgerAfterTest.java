@@ -1,5 +1,7 @@
 package tipfleet.serving.http;
 
+import tipfleet.serving.answer.Passed;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -21,13 +23,15 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 
-/** The backend's ledger has no forks, and time passes only when the test says so. */
+/** The backend's chain has every block up to its tip, and time passes only when the test says so. */
 class LedgerAfterTest implements Backend {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final LedgerAfter order = new LedgerAfter(this, channel.eventLoop());
     private final List<String> outcomes = new ArrayList<>();
     private long tip = 5;
     private int calls;
+    private Passed onChain = Passed.FOR_GOOD;
+    private Consumer<Recipient> answerer = _ -> outcomes.add("passed");
 
     LedgerAfterTest() {
         channel.freezeTime();
@@ -61,12 +65,29 @@ class LedgerAfterTest implements Backend {
         assertThat(calls).isLessThan(1100);
     }
 
+    @Test
+    void aBlockThatWasOnTheChainAMomentAgoIsCheckedAgainAtTheNextTip() {
+        onChain = Passed.AT_THIS_TIP;
+        answerer = to -> to.answered(new TipName(tip, name(tip)), new Answer(Status.OK, ByteBuffer.allocate(0)));
+        await(5);
+        await(5);
+        assertThat(calls).isOne();
+
+        tip = 6;
+        await(5);
+        tip = 4;
+        await(5);
+        pass(510);
+
+        assertThat(outcomes).containsExactly("answered", "answered", "answered", "ahead_of_tip");
+    }
+
     @Override
     public void answer(Call call, Recipient recipient) {
         calls++;
         boolean passed = ((Route.HasPassed) call.route()).block().height() <= tip;
         recipient.answered(
-                new TipName(tip, name(tip)), new Answer(passed ? Status.OK : Status.NOT_FOUND, ByteBuffer.allocate(0)));
+                new TipName(tip, name(tip)), (passed ? onChain : Passed.NOT_YET).answer());
     }
 
     @Override
@@ -79,7 +100,7 @@ class LedgerAfterTest implements Backend {
                 name(height),
                 InetAddress.getLoopbackAddress(),
                 CallDeadline.fromNow(),
-                _ -> outcomes.add("passed"),
+answerer,
                 new Recipient() {
                     @Override
                     public boolean isWaiting() {
