@@ -7,6 +7,7 @@ Found by a model that tested overload. Beside 250 pages of old transactions a se
 **Fix.** A query's threads know their `CurrentClient`. The archive's turns are `FairTurns`, and owners' searches have a `FairBudget`, so both keep an eighth more for clients that hold little. The replica's own work counts as one more client.
 
 **That fell short on a full core,** where 20 to 50 of about 210 look-ups were still refused. The limit on calls for old history then falls to 32, and the pages held all of those for a second each. The look-ups queued behind them, and were refused for waiting long.
-Now a client with fewer than eight such calls borrows a place that another hoards. The archive's turns stay adaptive, since the refusals did not come from them.
+Now a client with fewer than eight such calls borrows a place that another hoards. That left 2 of 201 refused. It may also have eight of the archive's reserved turns, where it had one.
+Those turns stay adaptive, since a fixed number was [too few after a zone's loss](../../zone-loss-on-machines.md), and a higher one would hold up sealing on a slow archive.
 
 **Tests.** `HistoryQueueTest.aModestClientWaitsForNoneOfThePlacesThatAnotherHoards`, `ArchiveTurnsTest.aClientWhoseReadsHoldEveryTurnKeepsNoOtherWaiting`, `OwnerSearchesTest.aClientWithTooManySearchesUnderWayLeavesRoomForAnother`.

@@ -23,6 +23,7 @@ public final class FairTurns {
     private static final int RESERVED_PART = 8;
 
     private final IntSupplier places;
+    private final int few;
     private final Map<InetAddress, Integer> held = new HashMap<>();
 
     /** The client whose turn is next comes first. */
@@ -31,11 +32,12 @@ public final class FairTurns {
     private int total;
 
     public FairTurns(int places) {
-        this(() -> places);
+        this(() -> places, 1);
     }
 
-    /** The number of places may change at any time. Work that has begun keeps its place. */
-    public FairTurns(IntSupplier places) {
+    /** The number of places may change at any time. Work that has begun keeps its place. An address may use the reserve until it has {@code few}. */
+    public FairTurns(IntSupplier places, int few) {
+        this.few = few;
         this.places = places;
     }
 
@@ -101,7 +103,7 @@ public final class FairTurns {
     }
 
     private boolean hasPlaceFor(InetAddress client, int count) {
-        return total < count || (total < withReserve(count) && !held.containsKey(client));
+        return total < count || (total < withReserve(count) && held.getOrDefault(client, 0) < few);
     }
 
     private static int withReserve(int count) {

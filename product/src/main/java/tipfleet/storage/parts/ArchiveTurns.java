@@ -25,7 +25,10 @@ public final class ArchiveTurns {
     private static final int LEAST = 32;
     private static final int MOST = 256;
 
-    private final FairTurns turns = new FairTurns(this::atOnce);
+    /** One look-up reads several runs side by side. */
+    private static final int FEW = 8;
+
+    private final FairTurns turns = new FairTurns(this::atOnce, FEW);
     private final BooleanSupplier yielding;
     private final LongSupplier clock;
     private double finishedPerSecond;
