@@ -58,6 +58,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Deletions](deletions.md) | Each deletion and overwrite, with what proves it safe. A check may end as unknown. |
 | [Starting states](starting-states.md) | An export marks every state, an import forgets none, and a block that could mean two things is refused. |
 | [The import's manifest](import-manifest.md) | An import claims its archive first, and binds its input, with no conditional write. |
+| [Ten million entries](ten-million-entries.md) | One key of that size stopped no route, job or other client. |
 | [Counting again](counting-again.md) | A new index counts every kind of transfer, and keeps addresses with one point apart. |
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
 | [Parity in the archive](archive-parity.md) | One XOR object for each segment, and a spare for what has none, make any one object dispensable for 3% more room. |

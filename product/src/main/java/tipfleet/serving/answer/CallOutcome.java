@@ -61,7 +61,8 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
                                 at,
                                 source.gate.ledger().warns(),
                                 bodies));
-            case Route.HasPassed(BlockName block) -> new CallOutcome(tip, judge(block, at).answer());
+            case Route.HasPassed(BlockName block) ->
+                new CallOutcome(tip, judge(block, at).answer());
             case Route.Translated route -> throw new IllegalArgumentException("only a front answers " + route.label());
             case Route.Rpc route -> {
                 RpcHandler.Reply reply = source.rpc.answer(route, call.body().array(), call.position(), at);

@@ -21,6 +21,7 @@ public enum Passed {
 
     /** Release 0.7.0 reads only the status. */
     public Answer answer() {
-        return new Answer(this == NOT_YET ? Status.NOT_FOUND : Status.OK, ByteBuffer.allocate(this == AT_THIS_TIP ? 1 : 0));
+        return new Answer(
+                this == NOT_YET ? Status.NOT_FOUND : Status.OK, ByteBuffer.allocate(this == AT_THIS_TIP ? 1 : 0));
     }
 }

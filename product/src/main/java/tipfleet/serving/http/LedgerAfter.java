@@ -1,6 +1,5 @@
 package tipfleet.serving.http;
 
-import tipfleet.serving.answer.Passed;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.answer.Passed;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
@@ -123,7 +123,9 @@ final class LedgerAfter {
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
             Verdict used = Objects.requireNonNull(verdict);
-            if (tip == null || (used.generation() == backend.generation() && (used.onlyAt() == null || tip.equals(used.onlyAt())))) {
+            if (tip == null
+                    || (used.generation() == backend.generation()
+                            && (used.onlyAt() == null || tip.equals(used.onlyAt())))) {
                 recipient.answered(tip, answer);
             } else {
                 passed.remove(question.block(), used);
@@ -172,7 +174,10 @@ final class LedgerAfter {
                 return;
             }
             checks.remove(question);
-            Verdict verdict = new Verdict(generation, said == Passed.FOR_GOOD ? null : at, loop.ticker().nanoTime());
+            Verdict verdict = new Verdict(
+                    generation,
+                    said == Passed.FOR_GOOD ? null : at,
+                    loop.ticker().nanoTime());
             passed.putLast(question.block(), verdict);
             if (passed.size() > MOST_REMEMBERED) {
                 passed.pollFirstEntry();

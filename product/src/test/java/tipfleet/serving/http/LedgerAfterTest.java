@@ -1,7 +1,5 @@
 package tipfleet.serving.http;
 
-import tipfleet.serving.answer.Passed;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -10,12 +8,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.answer.Passed;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
@@ -86,8 +86,7 @@ class LedgerAfterTest implements Backend {
     public void answer(Call call, Recipient recipient) {
         calls++;
         boolean passed = ((Route.HasPassed) call.route()).block().height() <= tip;
-        recipient.answered(
-                new TipName(tip, name(tip)), (passed ? onChain : Passed.NOT_YET).answer());
+        recipient.answered(new TipName(tip, name(tip)), (passed ? onChain : Passed.NOT_YET).answer());
     }
 
     @Override
@@ -96,27 +95,22 @@ class LedgerAfterTest implements Backend {
     }
 
     private void await(long height) {
-        order.answer(
-                name(height),
-                InetAddress.getLoopbackAddress(),
-                CallDeadline.fromNow(),
-answerer,
-                new Recipient() {
-                    @Override
-                    public boolean isWaiting() {
-                        return true;
-                    }
+        order.answer(name(height), InetAddress.getLoopbackAddress(), CallDeadline.fromNow(), answerer, new Recipient() {
+            @Override
+            public boolean isWaiting() {
+                return true;
+            }
 
-                    @Override
-                    public void answered(TipName named, Answer answer) {
-                        outcomes.add("answered");
-                    }
+            @Override
+            public void answered(TipName named, Answer answer) {
+                outcomes.add("answered");
+            }
 
-                    @Override
-                    public void refused(Refused why) {
-                        outcomes.add(why.code());
-                    }
-                });
+            @Override
+            public void refused(Refused why) {
+                outcomes.add(why.code());
+            }
+        });
     }
 
     private void pass(int millis) {

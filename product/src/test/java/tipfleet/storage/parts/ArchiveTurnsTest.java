@@ -48,7 +48,8 @@ class ArchiveTurnsTest {
 
             assertThat(CurrentClient.callAs(
                             InetAddress.ofLiteral("192.0.2.2"),
-                            () -> Parallel.map(List.of("paid"), 1, item -> turns.take(0, () -> turns.take(0, () -> item)))))
+                            () -> Parallel.map(
+                                    List.of("paid"), 1, item -> turns.take(0, () -> turns.take(0, () -> item)))))
                     .containsExactly("paid");
         } finally {
             archive.release(100);

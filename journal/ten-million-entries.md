@@ -1,0 +1,27 @@
+# One key with ten million entries
+
+Outcome: nothing crashed or held up another client. Every query was answered or told what to ask instead, apart from two that came just after a burst of blocks.
+
+The ledger had 256 blocks of 40,000 transactions, 3.6 GB in all. One account sent all 10.24 million. Each moved one common token and one new token, and one contract wrote as many logs under one topic.
+The fleet had one replica and one gateway, on three cores of a busy machine, with a folder as its archive. Every heap was 1 GB, but the gateway's was 256 MB. A request had 20 s.
+
+| Job | Result |
+| --- | --- |
+| `import` of 240 blocks | 153 s, with making the file |
+| Posting 16 more, and 20 small ones | 27 s, with the fleet's start |
+| Sealing the eighth segment, and merging all eight of each list | Done 197 s later |
+| `backup`; `export --chain --binary` | 12 s; 25 s |
+| Starting an empty replica with a disk of 300 MB | 9 s |
+
+Then 80 queries were asked, once during the sealing and once of that empty replica. They covered each REST list at 1,000 items, in both orders and from the middle, Etherscan's lists up to their last page, `eth_getLogs` over all blocks, and whole blocks.
+
+| Query | Result |
+| --- | --- |
+| Pages, counts and look-ups | Answered within 1.5 s; a block's receipts took up to 3.2 s |
+| The account's `/assets` | `too_many_assets` within 1.1 s |
+| `eth_getLogs` that matches everything | "Block range too large" within 1 s |
+| Etherscan's NFT transfers of the common token, which has none | "Ask for fewer blocks" after 5.7 to 7.4 s |
+| A count, and a search for a rare key, seconds after the posts | Refused three times each, [while the new blocks' logs were read](bugs/serving/restart-refuses-histories.md) by the look of it. The empty replica answered both |
+| Another client's balance, 1,272 times meanwhile | None refused; the longest took 0.59 s |
+
+**Not tried:** a rewind, a backfill, a fold, streams, token balances, a block's payments, searches between owners, and a slow archive. Only statuses and the lengths of lists were checked.
