@@ -21,6 +21,8 @@ Stopping that node ends the wait. So does `tipfleet restore`, which goes on from
 
 **Fix.** A restore [beside running nodes](restore-needs-no-word.md) is refused until the operator says which. The id of `restore --clone` has a tag, and a founder whose record lacks that id takes the folder for an empty one. The model's fault is `DECLARED_CLONE`.
 
+**That first version lost tips.** A model that attacked it put a clone's archive back to the copy. The record then lacked the id, so the clone disowned its own intact disks. Now a log must agree with the record, and most logs must not be the clone's. The model has that fault as `CLONE_PUT_BACK`.
+
 **Rejected.** A new fleet id for the clone: the marker, every folder's label and the shards' salt all come from it.
 
 **Tests.** In `RestoresTest`, from `theFleetGoesOnBesideTheNodeOfADeclaredCloneThoughAnotherIsDown` to `aGenerationThatWasFoundedWithoutTheArchiveIsNotTakenForAClones`.

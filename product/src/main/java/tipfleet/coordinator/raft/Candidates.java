@@ -323,9 +323,17 @@ final class Candidates {
         return !isOfAClone(log.restores()) && (ofRecordsGeneration || !isLeft(log.restores(), fleets));
     }
 
-    /** With no record, this may be that clone. */
+    /** This may be that clone, with its archive put back. So a log must agree with the record, and most must not disagree. */
     private boolean isOfAClone(List<Long> restores) {
-        return record != null && CloneIds.isCloneOf(restores, /* other= */ record.restores());
+        if (record == null || !CloneIds.isCloneOf(restores, /* other= */ record.restores())) {
+            return false;
+        }
+        List<List<Long>> ofLogs = logs.values().stream()
+                .filter(log -> !log.blank() && !log.offer().isNothing())
+                .map(log -> log.offer().restores())
+                .toList();
+        return ofLogs.contains(record.restores())
+                && ofLogs.stream().filter(other -> !CloneIds.isCloneOf(restores, other)).count() < majority;
     }
 
     /**

@@ -619,6 +619,29 @@ class RestoresTest {
         assertKeptThroughARestartOf(old);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void itKeepsItsCommitsIfItsArchiveIsPutBackToTheCopy(int wiped) {
+        cluster.allowOldDisks();
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        Runnable putArchiveBack = cluster.archive.backUp();
+        old.forEach(machine -> machine.disk = new byte[0]);
+        restoreAsClone(old);
+        cluster.awaitProgress(7500);
+        long served = cluster.leader().client().state;
+        cluster.run(500);
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+
+        putArchiveBack.run();
+        old.subList(0, wiped).forEach(machine -> machine.disk = new byte[0]);
+        old.forEach(SimulatedMachine::start);
+        old.forEach(machine -> machine.member().restore());
+
+        assertProgressFrom(served);
+    }
+
     @Test
     void theFleetGoesOnBesideTheReplicaOfADeclaredClone() {
         Clone clone = declareAClone();
