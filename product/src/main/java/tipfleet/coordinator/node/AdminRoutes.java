@@ -233,7 +233,7 @@ final class AdminRoutes {
             if (member.status().role() == MemberStatus.Role.BLANK) {
                 SpareRecord.reinstate(restoreCheck.marked());
             }
-            if (!force && !clone && !member.status().role().votes()) {
+            if (!force && !clone && member.leader().isEmpty()) {
                 restoreCheck.requireNoSurvivors();
             }
             if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
