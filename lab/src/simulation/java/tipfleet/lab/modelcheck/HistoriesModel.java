@@ -36,9 +36,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         COPY_IN_AN_IDLE_FLEET,
         /** The same, and its restore was said to be a clone's. No founder may stop either. */
         DECLARED_CLONE,
- /** The fleet is itself such a clone. Its archive goes back to the copy that it was made from, and any disks are wiped. */
- CLONE_PUT_BACK,
- /** The fleet has moved to other addresses by its settings alone. The old hosts boot, and may store no claim. */
+        /** The fleet is itself such a clone. Its archive goes back to the copy that it was made from, and any disks are wiped. */
+        CLONE_PUT_BACK,
+        /** The fleet has moved to other addresses by its settings alone. The old hosts boot, and may store no claim. */
         SWAPPED_HOSTS,
         /** The fleet is restored on new hosts. The old ones, of either release, found through the archive, which may go back. */
         OLD_HOSTS,
@@ -84,9 +84,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         UNCLAIMED_FOUNDING_FORGOTTEN,
         /** A clone's restore counts like any other. */
         CLONE_NOT_DECLARED,
- /** The record alone shows that a clone is another fleet. */
- RECORD_DISOWNS_CLONE,
- /** A seed may have passed over the generation in which any log has served. */
+        /** The record alone shows that a clone is another fleet. */
+        RECORD_DISOWNS_CLONE,
+        /** A seed may have passed over the generation in which any log has served. */
         LOGS_NOT_COMPARED,
         /** It may, unless most logs have served in it. */
         ONLY_MOST_LOGS_COMPARED,
@@ -396,10 +396,10 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
             }
             case ONE_STRAY, STRAY_IN_AN_IDLE_FLEET, COPY_IN_AN_IDLE_FLEET, DECLARED_CLONE -> takeFromClone(0, next);
             case CLONE_PUT_BACK -> {
- putArchiveBack(next);
- ALL.forEach(seat -> putDiskBack(seat, next));
- }
- case SWAPPED_HOSTS -> bootSwappedHosts(next);
+                putArchiveBack(next);
+                ALL.forEach(seat -> putDiskBack(seat, next));
+            }
+            case SWAPPED_HOSTS -> bootSwappedHosts(next);
             case OLD_HOSTS -> {
                 putArchiveBack(next);
                 foundOnOldHosts(next);
@@ -413,7 +413,7 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
                 .map(disks::get)
                 .filter(log -> !log.equals(Log.BLANK))
                 .filter(log -> !isOfAClone(log, quorum, seen.record()))
-.toList();
+                .toList();
         Heard heard = heard(logs, seen);
         boolean away = seen.equals(Archive.AWAY);
         if (away && heard.agreeing(heard.fleetsRestores()) < MAJORITY) {
@@ -448,7 +448,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
         boolean restores =
                 stops && !away && !kept.equals(Log.BLANK) && (flaw == Flaw.RESTORE_GUESSES || !heard.isAGuess(kept));
         boolean isOwed = heard(disks, seen).knowsOf(lastTip)
-                && quorum.stream().map(disks::get).anyMatch(log -> ((lastTip | seen.record().ancestors()) & ~log.ancestors()) == 0);
+                && quorum.stream()
+                        .map(disks::get)
+                        .anyMatch(log -> ((lastTip | seen.record().ancestors()) & ~log.ancestors()) == 0);
         if (restores && isOwed && (kept.ancestors() & lastTip) == 0) {
             next.accept(
                     quorum + " are restored from generation " + kept.generation(),
@@ -471,14 +473,23 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
     }
 
     private boolean isOfAClone(Log log, List<Integer> quorum, Log record) {
- int declared = faults == Faults.CLONE_PUT_BACK ? -1 : faults == Faults.DECLARED_CLONE && flaw != Flaw.CLONE_NOT_DECLARED ? strays : 0;
- int ids = Integer.lowestOneBit(log.restores() & declared) & ~record.restores();
- List<Log> logs = quorum.stream().map(disks::get).toList();
- boolean hasOriginal = logs.stream().anyMatch(other -> !other.equals(Log.BLANK) && other.restores() == record.restores());
- return ids != 0 && (flaw == Flaw.RECORD_DISOWNS_CLONE || (hasOriginal && logs.stream().filter(other -> (other.restores() & ids) != 0).count() < MAJORITY));
- }
+        int declared = faults == Faults.CLONE_PUT_BACK
+                ? -1
+                : faults == Faults.DECLARED_CLONE && flaw != Flaw.CLONE_NOT_DECLARED ? strays : 0;
+        int ids = Integer.lowestOneBit(log.restores() & declared) & ~record.restores();
+        List<Log> logs = quorum.stream().map(disks::get).toList();
+        boolean hasOriginal =
+                logs.stream().anyMatch(other -> !other.equals(Log.BLANK) && other.restores() == record.restores());
+        return ids != 0
+                && (flaw == Flaw.RECORD_DISOWNS_CLONE
+                        || (hasOriginal
+                                && logs.stream()
+                                                .filter(other -> (other.restores() & ids) != 0)
+                                                .count()
+                                        < MAJORITY));
+    }
 
- /** A tip starts once it is recorded, or on every disk. */
+    /** A tip starts once it is recorded, or on every disk. */
     private void run(List<Integer> quorum, Log log, boolean away, BiConsumer<String, HistoriesModel> next) {
         String founded = quorum + " found " + log.generation() + (away ? " without the archive" : "");
         boolean outbid = archive.claims() >> log.generation() != 0;
@@ -546,7 +557,9 @@ final class HistoriesModel implements StateExplorer.State<HistoriesModel>, Clone
     }
 
     private void putDiskBack(int seat, BiConsumer<String, HistoriesModel> next) {
-        for (Log old : faults == Faults.CLONE_PUT_BACK ? List.of(Log.BLANK) : List.of(Log.BLANK, FIRST, copy.disks().get(seat))) {
+        for (Log old : faults == Faults.CLONE_PUT_BACK
+                ? List.of(Log.BLANK)
+                : List.of(Log.BLANK, FIRST, copy.disks().get(seat))) {
             HistoriesModel s = with(List.of(seat), old);
             s.lastTip = heard(s.disks, archive).knowsOf(lastTip) ? lastTip : 0;
             next.accept("disk " + seat + " goes back to generation " + old.generation(), s);

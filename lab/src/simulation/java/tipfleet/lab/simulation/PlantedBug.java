@@ -115,7 +115,7 @@ enum PlantedBug {
                     "ImportPlan",
                     "chain.blocks().forEach(",
                     "Stream.concat(headBranch.stream(), chain.tipBranch().stream()).forEach(")),
-    CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
+    CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { recordChoice(now); }", "")),
     FOUNDER_IGNORES_THE_RECORD("P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
     FOUNDER_IGNORES_THE_REPLICAS(
             "P2", RecoveryScenario.MissedByTheArchive.class, founding("candidates.addChain(chain);", "")),

@@ -116,7 +116,7 @@ class ModelCheckTest {
             case UNCLAIMED_FOUNDING_FORGOTTEN -> List.of(HistoriesModel.Faults.ONE_DISK);
             case CLONE_NOT_DECLARED -> List.of(HistoriesModel.Faults.DECLARED_CLONE);
             case RECORD_DISOWNS_CLONE -> List.of(HistoriesModel.Faults.CLONE_PUT_BACK);
- case OUTVOTED_LOG_COUNTS -> List.of(HistoriesModel.Faults.ONE_STRAY);
+            case OUTVOTED_LOG_COUNTS -> List.of(HistoriesModel.Faults.ONE_STRAY);
             case FOUNDER_IGNORES_ADDRESSES, LEADER_IGNORES_ADDRESSES -> List.of(HistoriesModel.Faults.SWAPPED_HOSTS);
             case FORGOTTEN_IS_TRUSTED -> List.of(HistoriesModel.Faults.ROLLBACKS_AND_MANY_FOUNDINGS);
             case OWN_GENERATION_LEFT, ID_NOT_GIVEN_BACK -> List.of(HistoriesModel.Faults.UPGRADE);

@@ -333,7 +333,10 @@ final class Candidates {
                 .map(log -> log.offer().restores())
                 .toList();
         return ofLogs.contains(record.restores())
-                && ofLogs.stream().filter(other -> !CloneIds.isCloneOf(restores, other)).count() < majority;
+                && ofLogs.stream()
+                                .filter(other -> !CloneIds.isCloneOf(restores, other))
+                                .count()
+                        < majority;
     }
 
     /**
