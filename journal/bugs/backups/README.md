@@ -40,3 +40,4 @@
 - [On a quiet ledger, a backup with its two places swapped pruned the live archive](reversed-backup-prunes-live-archive.md)
 - [A full or read-only archive could not be backed up](full-archive-not-backed-up.md)
 - [After a rewind, a gap in the copy's log stopped every backup](gap-in-copy-stops-backups.md)
+- [A repeat missed damage in small objects, and frequent backups could starve the collector](small-objects-and-frequent-holds.md)

@@ -8,6 +8,8 @@ Found by a model that tested backups.
 
 Holding the copy only when the source refuses was rejected, since a backup that was paused before the source filled would not see the later one.
 
+My first version still told a copy from its source by the source's hold, so after one failed write a backup onto itself would have pruned the live archive. The copy's hold tells that now.
+
 **Cost.** One more read for each guarded change of the copy.
 
 **Tests.** In `RepeatedBackupTest`: `anArchiveThatTakesNoWritesIsBackedUp`, `oneWithoutAHold...` and `twoBackupsAreKeptApart...`.

@@ -107,6 +107,9 @@ public final class ArchiveBackup {
     private void holdCopy() throws IOException {
         copysHold.refuseIfAnotherRuns();
         copysHold.take();
+        if (copysHold.isIn(source)) {
+            throw refusal("is the source itself");
+        }
     }
 
     private void releaseCopy() {
@@ -118,9 +121,6 @@ public final class ArchiveBackup {
     }
 
     private Result renew(Path scratch, Duration patience, Duration recheckPeriod) throws IOException {
-        if (copy.marker(TIMEOUT).isPresent() && hold.isIn(copy)) {
-            throw refusal("is the source itself");
-        }
         Moment moment = readMoment();
         ArchiveRecords.Stored record = moment.record();
         if (record.chain().rewind() != null) {

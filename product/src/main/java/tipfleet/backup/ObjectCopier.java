@@ -1,5 +1,7 @@
 package tipfleet.backup;
 
+import tipfleet.coordinator.node.ArchivedMoves;
+import tipfleet.runtime.os.ChecksummedFrames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +36,12 @@ final class ObjectCopier {
 
     static final int TRANSFERS_AT_ONCE = 16;
 
+    /** The small objects that have one, by prefix. */
+    private static final Map<String, Predicate<byte[]>> CHECKSUMS = Map.of(
+            ArchiveKeys.MEMBERS, ObjectCopier::isWholeFrames,
+            ArchiveKeys.STAGED, ObjectCopier::isWholeFrames,
+            ArchiveKeys.MOVES, ArchivedMoves::isSound);
+
     /** Throws {@link DamagedFileException} if the file is not what its key says. */
     @FunctionalInterface
     interface Check {
@@ -61,11 +69,21 @@ final class ObjectCopier {
         return mirror(prefix, check, check, recheck::includes);
     }
 
-    /** The same for small objects of any format. The copy's is replaced only if it is the source's, cut short. Returns the keys of those that the source lists but cannot give, and the copy lacks. */
+    /**
+     * The same for small objects of any format. The copy's is replaced only if it is the source's cut short, or fails a checksum that the source's passes.
+     *
+     * @return the keys of those that the source lists but cannot give, and the copy lacks
+     */
     List<String> mirrorUnchecked(String prefix) throws IOException {
-        Set<String> offered = sizes(source, prefix).keySet();
-        Set<String> held =
-                mirror(prefix, (_, _) -> {}, this::requireUncut, _ -> false).keySet();
+        Map<String, Long> sizes = sizes(source, prefix);
+        Predicate<byte[]> isSound = CHECKSUMS.getOrDefault(prefix, _ -> true);
+        Set<String> held = mirror(
+                        prefix,
+                        (_, _) -> {},
+                        (key, file) -> requireNoWorse(key, Files.readAllBytes(file), sizes.getOrDefault(key, 0L), isSound),
+                        key -> CHECKSUMS.containsKey(prefix) && recheck.includes(key))
+                .keySet();
+        Set<String> offered = sizes.keySet();
         offered.removeAll(held);
         if (!offered.isEmpty()) {
             // The others were deleted meanwhile.
@@ -80,13 +98,18 @@ final class ObjectCopier {
         return held;
     }
 
-    private void requireUncut(String key, Path file) throws IOException {
-        byte[] held = Files.readAllBytes(file);
-        if (source.get(key, TIMEOUT)
-                .filter(offered -> held.length < offered.length && Arrays.mismatch(held, offered) == held.length)
-                .isPresent()) {
-            throw new DamagedFileException(key + " is cut short");
+    private void requireNoWorse(String key, byte[] held, long offeredBytes, Predicate<byte[]> isSound) throws IOException {
+        if ((held.length < offeredBytes || !isSound.test(held))
+                && source.get(key, TIMEOUT)
+                        .filter(offered -> Arrays.mismatch(held, offered) == held.length
+                                || (isSound.test(offered) && !isSound.test(held)))
+                        .isPresent()) {
+            throw new DamagedFileException(key + " is cut short or damaged");
         }
+    }
+
+    private static boolean isWholeFrames(byte[] content) {
+        return Arrays.equals(content, ChecksummedFrames.frame(ChecksummedFrames.scan(content).payloads().toArray(byte[][]::new)));
     }
 
     private Map<String, Long> mirror(String prefix, Check ofSource, Check ofCopy, Predicate<String> isDue)

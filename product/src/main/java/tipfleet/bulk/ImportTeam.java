@@ -155,7 +155,8 @@ final class ImportTeam {
     }
 
     private void waitFor(int machine) throws IOException {
-        progress.doing("waiting for share " + share.ofMachine(machine));
+        progress.doing("waiting for share " + share.ofMachine(machine)
+                + (lastSuccess != null && members.size() < share.machines() ? " to begin a new import, since the last one succeeded" : ""));
         Heartbeat.rest(LOOK_INTERVAL);
     }
 }

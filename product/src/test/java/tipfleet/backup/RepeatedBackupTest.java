@@ -1,5 +1,6 @@
 package tipfleet.backup;
 
+import tipfleet.runtime.os.ChecksummedFrames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,12 +97,15 @@ class RepeatedBackupTest extends BackedUpFleet {
 
     @Test
     void damageThatKeepsAnObjectsSizeIsMended() throws IOException {
+        for (String prefix : List.of(ArchiveKeys.MEMBERS, ArchiveKeys.STAGED)) {
+            source.put(prefix + "small", ChecksummedFrames.frame(new byte[1]), TIMEOUT);
+        }
         serve(5);
         record();
         backUp(source);
         FakeObjectStore sound = cloneOf(copy);
         List<String> keys = copy.keys().stream()
-                .filter(key -> key.matches("(blocks|runs|parity)/.*"))
+                .filter(key -> key.matches("(blocks|runs|parity|members|staged)/.*"))
                 .toList();
         for (String key : keys) {
             byte[] content = copy.get(key, TIMEOUT).orElseThrow().clone();
@@ -166,6 +170,20 @@ class RepeatedBackupTest extends BackedUpFleet {
         assertThat(backUp(source).losses()).isZero();
 
         assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
+    }
+
+    @Test
+    void oneWhoseHoldFailedStillSeesThatTheCopyIsTheSource() {
+        List<String> before = source.keys();
+        ObjectStore failing = watched(source, call -> {
+            if (call.equals("put " + ArchiveKeys.HOLD)) {
+                throw new ArchiveAwayException("timed out");
+            }
+        });
+
+        assertThatThrownBy(() -> backUp(failing, source)).hasMessageContaining("is the source itself");
+
+        assertThat(source.keys()).isEqualTo(before);
     }
 
     @Test

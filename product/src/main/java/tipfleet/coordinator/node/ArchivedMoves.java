@@ -30,7 +30,7 @@ import tipfleet.storage.archive.StoredObject;
  *
  * <p>Each names the fleet's restores. A copy of the archive from before a restore may be put back, and its moves lead to the lost site.
  */
-final class ArchivedMoves implements AutoCloseable {
+public final class ArchivedMoves implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedMoves.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY = Duration.ofSeconds(1);
@@ -212,5 +212,10 @@ final class ArchivedMoves implements AutoCloseable {
             hasFailed = true;
             return false;
         }
+    }
+
+    /** Whether that content of a move's object passes its checksum. */
+    public static boolean isSound(byte[] content) {
+        return StoredMoves.decode(content).isPresent();
     }
 }

@@ -37,6 +37,9 @@ public final class ArchiveCollector {
     /** Sweeps take at most one part in so many of the time. After one that has timed out, that is a rest of eight hours. */
     private static final int SWEEP_REST_FACTOR = 1000;
 
+    /** While a backup holds the archive. */
+    private static final int LOOKS_PER_GRACE = 20;
+
     private final ObjectStore archive;
     private final ArchivedRuns runs;
     private final ArchivedCatalogs catalogs;
@@ -47,6 +50,7 @@ public final class ArchiveCollector {
     private @Nullable Catalog noted;
 
     private long notedNanos;
+    private long heldUntilNanos;
     /** The runs that have been sealed for a whole grace. */
     private final NavigableSet<SortedRun> lasting = new TreeSet<>(
             Comparator.comparing((SortedRun run) -> run.kind().name()).thenComparingLong(SortedRun::first));
@@ -69,6 +73,7 @@ public final class ArchiveCollector {
         this.timing = timing;
         this.counters = counters;
         sweepDueNanos = timing.clock().getAsLong();
+        heldUntilNanos = sweepDueNanos;
     }
 
     public TaskStep step(Duties duties) throws IOException {
@@ -81,7 +86,7 @@ public final class ArchiveCollector {
             return TaskStep.WORKED;
         }
         long now = timing.clock().getAsLong();
-        if (noted != null && now - notedNanos < timing.grace().toNanos()) {
+        if (now - heldUntilNanos < 0 || (noted != null && now - notedNanos < timing.grace().toNanos())) {
             return TaskStep.IDLE;
         }
         Catalog present = catalogs.readLeniently();
@@ -91,7 +96,12 @@ public final class ArchiveCollector {
         // A replica that restarts within every grace has only the old catalogs to go by, so they stay until one is old
         // enough.
         Catalog old = noted == null ? catalogs.olderBy(timing.grace()) : noted;
-        boolean collects = old != null && !isHeld();
+        boolean collects = old != null;
+        if (collects && isHeld()) {
+            // Waiting for another whole grace could meet every backup of a schedule.
+            heldUntilNanos = now + timing.grace().toNanos() / LOOKS_PER_GRACE;
+            return TaskStep.WORKED;
+        }
         if (collects) {
             Set<SortedRun> named = present.runs().stream().map(SizedRun::run).collect(Collectors.toSet());
             catalogs.readEachSound(present.settledCount()).stream()

@@ -248,6 +248,26 @@ class SharedHistoryTest {
     }
 
     @Test
+    void aShortBreakBetweenBackupsIsEnoughToCollect() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 5, 1, TIGHT)) {
+            fleet.bucket.put(ArchiveKeys.HOLD, new byte[0], Archives.TIMEOUT);
+            LongAdder collected = fleet.stores.get("replica-0").counters().collectedObjects;
+            for (int backup = 0; backup < 3; backup++) {
+                fleet.grow(13);
+                fleet.rest();
+                long before = collected.sum();
+
+                fleet.bucket.delete(ArchiveKeys.HOLD, Archives.TIMEOUT);
+                fleet.round();
+                fleet.round();
+                fleet.bucket.put(ArchiveKeys.HOLD, new byte[0], Archives.TIMEOUT);
+
+                assertThat(collected.sum()).isGreaterThan(before);
+            }
+        }
+    }
+
+    @Test
     void aFullCacheMakesWayForABlockThatIsFarLargerThanUsual() throws IOException {
         try (StoreFleet fleet = new StoreFleet(folder, 8, 1, TIGHT)) {
             fleet.grow(60);
