@@ -94,6 +94,11 @@ final class StartingStates {
             if (!other.assumed() && other.lastHeight() != state.lastHeight()) {
                 throw new SetupException(place + ": another input gives that block another stateFrom");
             }
+        } else if (state.height() <= last().stateFrom() && !isNumbered) {
+            throw new SetupException(
+                    ("%s begins a starting state inside that of block %d. If release 0.7.0 exported these blocks, move"
+                                    + " stateFrom to the first block of the state that it ends")
+                            .formatted(place, last().height()));
         }
         states.add(state);
         requireFew(states.size() - 1);
