@@ -116,6 +116,10 @@ class StoredFleetIT {
 
         Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
         ((ObjectNode) chain.getFirst()).put("stateBegins", true);
+        if (release.equals("0.7.0")) {
+            // That fleet began here, and imported its past.
+            ((ObjectNode) chain.get(100)).put("stateBegins", true);
+        }
         assertThat(exported.out().lines().map(Http.JSON::readTree).toList().equals(chain))
                 .as("the exported chain is the published one; " + exported.err())
                 .isTrue();

@@ -43,6 +43,12 @@ final class HedgedStore extends ForwardingStore {
         return hedge(timeout, left -> store.list(prefix, afterKey, limit, left));
     }
 
+    /** Only a bucket is hedged. */
+    @Override
+    public boolean mayComeAndGo() {
+        return false;
+    }
+
     private <T> T hedge(Duration timeout, Parallel.Call<Duration, T> request) throws ArchiveAwayException {
         long beganNanos = System.nanoTime();
         long usual = usualNanos;
