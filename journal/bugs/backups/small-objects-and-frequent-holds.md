@@ -5,4 +5,4 @@ Suspected by a model that read the code, and shown by unit tests.
 | Cause | Fix | Cost | Test |
 | --- | --- | --- | --- |
 | The copy's members, moves and staged marks were compared only by size. | One that fails its checksum is replaced, if the source's passes. | A repeat reads them too. | `RepeatedBackupTest.damageThatKeepsAnObjectsSizeIsMended` |
-| A collector that met a hold waited for another whole grace, and could meet the next backup's. | It looks again after a twentieth of the grace. | It reads the catalogs every 30 s meanwhile. | `SharedHistoryTest.aShortBreakBetweenBackups...` |
+| A collector that met a hold waited for another whole grace, and could meet the next backup's. | It looks again after a twentieth of the grace. | A look-up every 30 s meanwhile. | `SharedHistoryTest.aShortBreakBetweenBackups...` |

@@ -81,12 +81,12 @@ public final class ArchiveCollector {
             return TaskStep.IDLE;
         }
         SortedRun due = replaced.stream().filter(this::isReplaced).findFirst().orElse(null);
-        if (due != null || (sweep != null && !sweep.hasEnded())) {
+        long now = timing.clock().getAsLong();
+        if (now - heldUntilNanos >= 0 && (due != null || (sweep != null && !sweep.hasEnded()))) {
             collect(due);
             return TaskStep.WORKED;
         }
-        long now = timing.clock().getAsLong();
-        if (now - heldUntilNanos < 0 || (noted != null && now - notedNanos < timing.grace().toNanos())) {
+        if (noted != null && now - notedNanos < timing.grace().toNanos()) {
             return TaskStep.IDLE;
         }
         Catalog present = catalogs.readLeniently();
@@ -96,13 +96,7 @@ public final class ArchiveCollector {
         // A replica that restarts within every grace has only the old catalogs to go by, so they stay until one is old
         // enough.
         Catalog old = noted == null ? catalogs.olderBy(timing.grace()) : noted;
-        boolean collects = old != null;
-        if (collects && isHeld()) {
-            // Waiting for another whole grace could meet every backup of a schedule.
-            heldUntilNanos = now + timing.grace().toNanos() / LOOKS_PER_GRACE;
-            return TaskStep.WORKED;
-        }
-        if (collects) {
+        if (old != null) {
             Set<SortedRun> named = present.runs().stream().map(SizedRun::run).collect(Collectors.toSet());
             catalogs.readEachSound(present.settledCount()).stream()
                     .flatMap(each -> each.runs().stream().map(SizedRun::run))
@@ -121,7 +115,7 @@ public final class ArchiveCollector {
         noted = present;
         notedNanos = timing.clock().getAsLong();
         // This writes first, so it comes last: a full archive must still lose its replaced runs.
-        if (collects) {
+        if (old != null && !isHeld()) {
             catalogs.collect();
         }
         return TaskStep.WORKED;
@@ -139,7 +133,8 @@ public final class ArchiveCollector {
     /** Deletes that run, or else sweeps one page. */
     private void collect(@Nullable SortedRun run) throws IOException {
         if (isHeld()) {
-            lasting.clear();
+            // Waiting for another whole grace could meet every backup of a schedule.
+            heldUntilNanos = timing.clock().getAsLong() + timing.grace().toNanos() / LOOKS_PER_GRACE;
             sweep = null;
         } else if (run != null) {
             delete(run);
