@@ -1,7 +1,5 @@
 package tipfleet.backup;
 
-import tipfleet.coordinator.node.ArchivedMoves;
-import tipfleet.runtime.os.ChecksummedFrames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +14,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tipfleet.coordinator.node.ArchivedMoves;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Checksum;
@@ -80,7 +80,8 @@ final class ObjectCopier {
         Set<String> held = mirror(
                         prefix,
                         (_, _) -> {},
-                        (key, file) -> requireNoWorse(key, Files.readAllBytes(file), sizes.getOrDefault(key, 0L), isSound),
+                        (key, file) ->
+                                requireNoWorse(key, Files.readAllBytes(file), sizes.getOrDefault(key, 0L), isSound),
                         key -> CHECKSUMS.containsKey(prefix) && recheck.includes(key))
                 .keySet();
         Set<String> offered = sizes.keySet();
@@ -98,7 +99,8 @@ final class ObjectCopier {
         return held;
     }
 
-    private void requireNoWorse(String key, byte[] held, long offeredBytes, Predicate<byte[]> isSound) throws IOException {
+    private void requireNoWorse(String key, byte[] held, long offeredBytes, Predicate<byte[]> isSound)
+            throws IOException {
         if ((held.length < offeredBytes || !isSound.test(held))
                 && source.get(key, TIMEOUT)
                         .filter(offered -> Arrays.mismatch(held, offered) == held.length
@@ -109,7 +111,10 @@ final class ObjectCopier {
     }
 
     private static boolean isWholeFrames(byte[] content) {
-        return Arrays.equals(content, ChecksummedFrames.frame(ChecksummedFrames.scan(content).payloads().toArray(byte[][]::new)));
+        return Arrays.equals(
+                content,
+                ChecksummedFrames.frame(
+                        ChecksummedFrames.scan(content).payloads().toArray(byte[][]::new)));
     }
 
     private Map<String, Long> mirror(String prefix, Check ofSource, Check ofCopy, Predicate<String> isDue)

@@ -156,7 +156,9 @@ final class ImportTeam {
 
     private void waitFor(int machine) throws IOException {
         progress.doing("waiting for share " + share.ofMachine(machine)
-                + (lastSuccess != null && members.size() < share.machines() ? " to begin a new import, since the last one succeeded" : ""));
+                + (lastSuccess != null && members.size() < share.machines()
+                        ? " to begin a new import, since the last one succeeded"
+                        : ""));
         Heartbeat.rest(LOOK_INTERVAL);
     }
 }

@@ -1,6 +1,5 @@
 package tipfleet.backup;
 
-import tipfleet.runtime.os.ChecksummedFrames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +33,7 @@ import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.replica.FolderProof;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;

@@ -101,7 +101,8 @@ class StartingStatesTest extends ImportFixture {
         assertThat(chain.past()).isEqualTo(ImportedPast.of(List.of(StartingState.assumedAt(100)), 103));
         assertThat(chain.tip().finality().stateFrom()).isEqualTo(105);
         assertRefused("c, line 4 has stateFrom without stateBegins", file("c", lines(0, 3) + later));
-        assertRefused("e, line 4 begins a starting state inside that of block 100",
+        assertRefused(
+                "e, line 4 begins a starting state inside that of block 100",
                 file("e", state(0, 105) + lines(1, 3) + state(3, 0) + lines(4, 10)));
         assertRefused("another stateFrom", file("b", later), file("d", state(3, 106) + lines(4, 10)));
     }

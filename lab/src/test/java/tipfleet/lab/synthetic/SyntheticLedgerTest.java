@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.lab.record.Fingerprint;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -105,6 +109,45 @@ class SyntheticLedgerTest {
         }
 
         assertThat(moved).isGreaterThan(100);
+    }
+
+    /** With the settings of a fault run. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+    void everyForkHasAPaymentOnBothBranches(int seed, boolean deep) {
+        var settings =
+                LedgerSettings.of(seed, 20_000, INTERVAL).withForkPercent(10).withDeepForks(deep);
+        List<SyntheticBlock> blocks = generate(settings, 3_000);
+        int forks = 0;
+        SyntheticBlock head = blocks.getFirst();
+        for (SyntheticBlock next :
+                blocks.stream().skip(1).filter(block -> !block.staged()).toList()) {
+            Set<Long> left = new HashSet<>();
+            Set<Long> taken = new HashSet<>();
+            for (SyntheticBlock old = head, fresh = next; old.sequence() != fresh.sequence(); ) {
+                if (old.header().height() >= fresh.header().height()) {
+                    left.addAll(paymentIds(old));
+                    old = blocks.get(old.parentSequence());
+                } else {
+                    taken.addAll(paymentIds(fresh));
+                    fresh = blocks.get(fresh.parentSequence());
+                }
+            }
+            if (!left.isEmpty()) {
+                assertThat(Collections.disjoint(left, taken))
+                        .as("the fork to %s", next.header())
+                        .isFalse();
+                forks++;
+            }
+            head = next;
+        }
+        assertThat(forks).isGreaterThan(50);
+    }
+
+    private static List<Long> paymentIds(SyntheticBlock block) {
+        return IntStream.range(0, block.payments().size())
+                .mapToObj(block.payments()::id)
+                .toList();
     }
 
     @Test
