@@ -71,6 +71,24 @@ A replica ends each window with its number of links, and with whether its host i
 
 Gone are the extra cell for a saturated gateway, the pings to an unready replica, which now says when it is ready, and routine pings on a link that carries calls.
 
+## On real processes
+
+Three one-core replicas had 90 links each, from three gateways, and packets of 250 µs. Other work shared the machine. No run had zones, or 90 gateways as processes of their own, and sealing was not timed.
+
+| At 840 requests/s, with old history | With the first rule | Now |
+| --- | --- | --- |
+| Calm again after 5 s at three times that | 25 s later | 5 s later, in three runs |
+| 45 to 60 s after two replicas restarted: median; p99; failed | 368 ms; 4.9 s; 0.9% | 4 ms; 53 and 54 ms; none |
+
+No cost shows in calm, in one run each. At 630 requests/s, 0.7.0 and this build both had a median of 3 ms and a p99 of 37, on hosts that were 48% and 44% busy. At 840, 0.7.0 tipped over unaided. An earlier form of these rules did so once, before hedges were bounded.
+Four replies took up to 2.1 s in one surge, while a build filled the gateways' cores.
+
+Two more runs had large blocks and no old history. Each had a surge, then a second one that began together with a quota, and a stall of 4 s. No reply took over 2 s, and the tip kept the ledger's pace through the surges.
+**But it stood still once in each**, and replicas were benched a few times: for 5.0 s with imports of 41% of a core and a quota of 0.7, and on an earlier build for 7.1 s with 51% and 0.8.
+A host knows that it is busy only after 2 s or more, and a gateway waits another second before it calls that an overload. A quicker measure of idle time is the next thing to try.
+
+None of this helps a replica that clients ask directly. With a quarter of a core and 4,000 large requests a second, it answered 9 a second before and 15 after, and some waited over 3 s.
+
 ## What failed, and what was not built
 
 - **A window that is a function of the lag,** also under one call. With its square or cube, all links closed and opened together. In simulation 90 links gave 360 timely answers a second of 520, and steering gives 524 of 524.
