@@ -10,7 +10,7 @@ A fork that is posted with no `head` parameter ends when its publisher pauses. I
 | Keep the list of feeds in the leader's memory | Fails in `BurstModel`: a zone takes the leader and a feed together |
 | Ask that feed, and each that has been heard since; log the live ones for the next leader. Chosen | Holds in the model, and in 1,000 seeds of the simulation |
 
-Feeds send a heartbeat as soon as they learn of a post of the branch, so "heard since" is known before the 202 in all but a race of one message.
+Feeds send a heartbeat as soon as they learn of a post of the branch, and the 202 waits for that, so "heard since" is known before it.
 
 **A wrong guess.** We thought that a wait could always be prolonged safely. But a lagging tip waits for a provisional branch, whose last block can get `too_far_ahead` until the tip moves. The old timer broke that cycle by serving half.
 Posts are now exempt from the limit meanwhile. Exempting only that branch left 2 of 1,000 seeds stuck. The exemption was first a rule of edition 3, and the simulation then stuck at feature level 1. The limit is a logged parameter, so the leader lifts it at any level.

@@ -23,6 +23,7 @@ import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.ReadAheadPipe;
 import tipfleet.ingest.publish.ReadAheadPipe.Input;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.SetupException;
@@ -69,7 +70,15 @@ final class PublishCommand implements Callable<Integer> {
                 StreamPublisher publisher =
                         new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print);
                 ReadAheadPipe pipe = new ReadAheadPipe(new BlockPipe(in, System::nanoTime))) {
-            publishAll(pipe, publisher);
+            try {
+                publishAll(pipe, publisher);
+            } catch (IOException e) {
+                // With a 409 the fleet has judged the fork itself.
+                if (!(e instanceof RefusedException refusal && refusal.status() == 409)) {
+                    publisher.giveUp(pipe.rest());
+                }
+                throw e;
+            }
             if (publisher.endsStaged() && needsTip) {
                 throw new IOException("the last block has \"head\": false, so it does not become the tip");
             } else if (needsTip) {

@@ -976,7 +976,7 @@ class FeedNodeTest {
         client.publish(blocks.child(served.get(6), 1));
         LedgerView view = client.ledger();
         Block deep = blocks.child(served.get(1), 1);
-        Block ofRewind = blocks.child(served.get(1), 1);
+        Block deepRival = blocks.child(served.get(1), 1);
         breakDisk();
 
         for (ThrowingCallable post : List.<ThrowingCallable>of(
@@ -984,12 +984,12 @@ class FeedNodeTest {
                 () -> client.restore(blocks.child(served.get(6), 1)),
                 () -> client.publish(
                         served.getLast(), PostTerms.returning(view.head().hash(), view.headOrder())),
-                () -> client.publish(deep),
-                () -> new DeepBranch(client, view).add(List.of(ofRewind)))) {
+                () -> new DeepBranch(client, view).add(List.of(deepRival)),
+                () -> client.publish(deep))) {
             assertThatThrownBy(post).hasMessageContaining("feed_disk");
         }
 
-        awaitOffers(served.getLast(), deep, ofRewind);
+        awaitOffers(served.getLast(), deep);
     }
 
     @ParameterizedTest
@@ -1033,6 +1033,21 @@ class FeedNodeTest {
         coordinator.elect();
 
         assertThat(posting).succeedsWithin(EVENTUALLY);
+    }
+
+    @Test
+    void aStreamThatGivesUpReportsAStagedForkIfItsRestAsksForTheHead() throws Exception {
+        List<Block> branch = line(serve(3).get(1), 2);
+        breakDisk();
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            assertThatThrownBy(() -> stream.publish(new BlockJson.Exported(branch.getFirst(), 0, false)))
+                    .hasMessageContaining("feed_disk");
+            stream.giveUp(
+                    List.of(new BlockJson.Exported(branch.getLast(), 0, true)).iterator());
+        }
+
+        awaitOffers(branch.getFirst());
     }
 
     private void awaitOffers(Block... forks) {

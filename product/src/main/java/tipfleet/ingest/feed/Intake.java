@@ -117,9 +117,7 @@ final class Intake {
         }
         List<BlockInfo> known = blocks.stream().map(Prepared::info).toList();
         if (blocks.getLast().standing() == Standing.UNSERVED) {
-            // Nobody asks for a rewind to a mere rival.
-            boolean isDeep = query.rewind() && placement.staged() && !chain.canAttach(known.getFirst());
-            offerIfFork(known, isDeep ? PostTerms.HEAD.onlyAfter(placement.after()) : placement, chain, true, arrival);
+            offerIfFork(known, placement, chain, true, arrival);
         }
         List<EncodedBlock> unserved = blocks.stream()
                 .filter(block -> block.standing() == Standing.UNSERVED)

@@ -60,6 +60,9 @@ final class Registrar {
      */
     private static final long OLDER_TERM_WAIT_NANOS = 10 * Timing.SECOND;
 
+    /** Longer than the gap between heartbeats, and less than the silence after which a publisher asks another feed too. */
+    private static final Duration WAIT_FOR_FEEDS = Duration.ofMillis(400);
+
     private static final int MAX_UNPROVED_TIPS = 64;
     private static final int MAX_PUBLISHERS = 16;
 
@@ -103,6 +106,7 @@ final class Registrar {
     private @Nullable Outbox<FromFeed> leader;
     private boolean subscribed;
     private boolean copied;
+    private boolean feedsHeard;
     private long heardNanos;
     private @Nullable Long leadersStamp;
     private long lastMessageNanos = System.nanoTime();
@@ -115,7 +119,7 @@ final class Registrar {
     private volatile Chain chain = Chain.EMPTY;
     private volatile boolean isCurrent;
     private volatile Sources sources = Sources.NONE;
-    private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of(), null, null, null);
+    private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of(), null, null, List.of());
 
     Registrar(Peer self, Spool spool, Arrivals arrivals) {
         this.arrivals = arrivals;
@@ -232,7 +236,11 @@ final class Registrar {
         return arrival;
     }
 
-    void postAccepted(Arrivals.Arrival arrival, BlockInfo block) {
+    /** The leader must first know which feeds are alive, or it would take one that dies just after this 202 for one that died before. */
+    void postAccepted(Arrivals.Arrival arrival, BlockInfo block) throws InterruptedException {
+        if (chain.isOnProvisionalBranch(block)) {
+            await(WAIT_FOR_FEEDS, seen -> feedsHeard ? seen : null);
+        }
         locked(() -> {
             arrival.accepted(block, chain);
             if (chain.provisional() != null) {
@@ -362,6 +370,7 @@ final class Registrar {
                 uncopied.forEach(
                         blocks -> blocks.removeIf(block -> second.digests().contains(block.digest())));
             case ToFeed.BranchAccepted post -> arrivals.overtake(post.ageNanos(), chain);
+            case ToFeed.FeedsHeard _ -> feedsHeard = true;
             case ToFeed.AskPeers peers -> sources = peers.sources();
         }
     }
@@ -371,6 +380,8 @@ final class Registrar {
                 .filter(registration -> registration.isAnsweredBy(judged))
                 .forEach(registration -> registration.outcome = judged);
         if (Intake.accepts(judged.verdict()) && chain.isOnProvisionalBranch(judged.block())) {
+            // A leader of release 0.7.0 gives no stamps, and would never say.
+            feedsHeard = leadersStamp == null;
             // From this heartbeat on, the branch waits if this feed fails.
             tellLeader();
         }

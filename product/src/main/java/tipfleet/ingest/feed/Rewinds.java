@@ -162,12 +162,13 @@ final class Rewinds implements AutoCloseable {
             return REST;
         } else if (!chain.isHead(Objects.requireNonNull(last.terms().after()))) {
             offer.compareAndSet(last, null);
-        } else if (chain.rewindPermit() != null
-                && !chain.rewindPermit().equals(last.permit())
-                && isLastWord(last, chain)) {
+        } else if (chain.rewindPermit() != null && !chain.rewindPermit().equals(last.permit())) {
             Offer permitted =
                     new Offer(last.end(), last.terms().onlyAfterOrder(chain.headVersion()), chain.rewindPermit());
             try {
+                if (!isLastWord(last, chain)) {
+                    return REST_AFTER_FAILURE;
+                }
                 finish(blocksFor(chain), permitted, LONG_HOLD, () -> false);
             } catch (ApiException e) {
                 LOG.warn("the rewind to block {} has not begun: {}", last.end(), e.getMessage());
@@ -191,9 +192,19 @@ final class Rewinds implements AutoCloseable {
     }
 
     /** The ledger may have come back since, or gone on to a branch that another feed has. */
-    private boolean isLastWord(Offer refused, Chain chain) {
-        return chain.level() < FeatureLevel.TWO
-                || refused.end().hash().equals(registrar.missing().refusedFork());
+    private boolean isLastWord(Offer refused, Chain chain) throws InterruptedException {
+        List<Hash> named = registrar.missing().lastForks();
+        if (chain.level() < FeatureLevel.TWO || named.isEmpty()) {
+            return chain.level() < FeatureLevel.TWO;
+        }
+        try {
+            return blocksFor(chain).trace(refused.end(), chain).blocks().stream()
+                    .map(BlockInfo::hash)
+                    .toList()
+                    .containsAll(named);
+        } catch (IOException e) {
+            throw archiveAway(e);
+        }
     }
 
     /** No timer ends a burst of plain posts, since a publisher of so many blocks may well pause. */

@@ -49,6 +49,7 @@ public final class FeedClient {
     private static final int MAX_TURNS = 50;
 
     private final ApiClient api;
+    private final List<URI> urls;
     private final Failover feeds;
 
     public FeedClient(ApiClient api, URI feed) {
@@ -62,7 +63,12 @@ public final class FeedClient {
     /** @param patience no feed is asked again later than this after a call began; with zero, each is asked at most once */
     public FeedClient(ApiClient api, List<URI> feeds, Duration patience) {
         this.api = api;
+        urls = List.copyOf(feeds);
         this.feeds = new Failover(feeds, patience);
+    }
+
+    FeedClient withNoPatience() {
+        return new FeedClient(api, urls, Duration.ZERO);
     }
 
     /** Returns once a feed has stored the block, and it is the head or was known before. */

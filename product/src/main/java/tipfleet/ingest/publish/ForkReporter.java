@@ -33,15 +33,27 @@ final class ForkReporter {
         wanted = asHead;
     }
 
+    boolean hasBegun() {
+        return begun != null;
+    }
+
+    /** It asks each feed only once, so that a stream which has run out of patience ends. */
+    void reportNow() throws InterruptedException {
+        ForkReport fork = begun;
+        try {
+            if (fork != null) {
+                client.withNoPatience().reportFork(fork);
+            }
+        } catch (IOException e) {
+            LOG.debug("cannot tell the fleet that a fork is on its way: {}", e.getMessage());
+        }
+    }
+
     /** Reports a fork that has lasted since the last round. Returns how long to rest. */
     Duration round() throws InterruptedException {
         ForkReport fork = wanted ? begun : null;
-        try {
-            if (fork != null && fork.equals(seen)) {
-                client.reportFork(fork);
-            }
-        } catch (IOException e) {
-            LOG.warn("cannot tell the fleet that a fork is on its way; will keep trying: {}", e.getMessage());
+        if (fork != null && fork.equals(seen)) {
+            reportNow();
         }
         seen = fork;
         return INTERVAL;

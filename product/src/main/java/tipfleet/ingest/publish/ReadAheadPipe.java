@@ -2,12 +2,15 @@ package tipfleet.ingest.publish;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TransferQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockjson.BlockJson;
@@ -56,6 +59,14 @@ public final class ReadAheadPipe implements AutoCloseable {
                 .toList();
     }
 
+    /** Takes blocks until the input ends or pauses. */
+    public Iterator<BlockJson.Exported> rest() {
+        return Stream.generate(this::nextBeforePause)
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .iterator();
+    }
+
     public long readBytes() {
         return pipe.readBytes();
     }
@@ -69,6 +80,17 @@ public final class ReadAheadPipe implements AutoCloseable {
     @Override
     public void close() {
         reader.interrupt();
+    }
+
+    private Optional<BlockJson.Exported> nextBeforePause() {
+        try {
+            return poll(BranchEnd.PAUSE.toNanos()) instanceof Input.Next next
+                    ? Optional.of(next.block())
+                    : Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        }
     }
 
     private void read() {

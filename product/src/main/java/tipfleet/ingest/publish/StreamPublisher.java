@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +78,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     private boolean hasMovedHead;
     private boolean endsStaged;
+    private BlockJson.@Nullable Exported newest;
     private byte[] lastJson = new byte[0];
 
     /** @param stageOnly true to leave the head where it is */
@@ -98,28 +100,31 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void publishFirst(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
-        forks.setWanted(!stageOnly && asksForHead(ready));
-        try {
-            advance(ready.getFirst());
-        } finally {
-            if (!holdsBlockBack() && !endsStaged) {
-                forks.waitsFor(null);
-            }
+        newest = ready.getFirst();
+        forks.setWanted(asksForHead(newest, ready.listIterator(1)));
+        advance(ready.getFirst());
+        if (!holdsBlockBack() && !endsStaged) {
+            forks.waitsFor(null);
         }
     }
 
-    /** Whether the line that begins with the first of these blocks has one that may be the head. */
-    private static boolean asksForHead(List<BlockJson.Exported> ready) {
-        for (int i = 0; Boolean.FALSE.equals(ready.get(i).head()); i++) {
-            if (i + 1 == ready.size()
-                    || !ready.get(i + 1)
-                            .block()
-                            .parent()
-                            .equals(ready.get(i).block().hash())) {
+    /** After a failure, tells the fleet of a fork that was left unfinished. The rest of the input may show that it was to be the head. */
+    public void giveUp(Iterator<BlockJson.Exported> rest) throws InterruptedException {
+        if (newest != null && forks.hasBegun() && asksForHead(newest, rest)) {
+            forks.reportNow();
+        }
+    }
+
+    /** Whether the line that begins with that block has one that may be the head. */
+    private boolean asksForHead(BlockJson.Exported first, Iterator<BlockJson.Exported> rest) {
+        for (BlockJson.Exported last = first; Boolean.FALSE.equals(last.head()); ) {
+            BlockJson.Exported next = rest.hasNext() ? rest.next() : null;
+            if (next == null || !next.block().parent().equals(last.block().hash())) {
                 return false;
             }
+            last = next;
         }
-        return true;
+        return !stageOnly;
     }
 
     private void advance(BlockJson.Exported next) throws IOException, InterruptedException {

@@ -39,6 +39,9 @@ final class Feeds {
     /** Each heartbeat is answered with them. The rest are named once these are back. */
     private static final int MAX_LOST = 256;
 
+    /** A publisher that is bringing a fork reports it twice a second. */
+    private static final long FORK_ON_ITS_WAY = 2 * Timing.SECOND;
+
     private static final class Subscriber {
         final Peer peer;
         final long incarnation;
@@ -66,7 +69,9 @@ final class Feeds {
     private final Set<Outbox<ToFeed>> links = new LinkedHashSet<>();
     private final Map<Outbox<ToFeed>, Subscriber> subscribers = new LinkedHashMap<>();
     private final StrandedBlocks stranded = new StrandedBlocks();
+    private final Set<String> unheard = new HashSet<>();
     private long headReports;
+    private long forkOfferedAt = Timing.LONG_AGO;
 
     Feeds(Effects effects) {
         this.effects = effects;
@@ -118,7 +123,7 @@ final class Feeds {
             Fleet fleet,
             long now) {
         Chain chain = state.chain();
-        BlockInfo fork = state.tooDeepFork();
+
         Subscriber feed = subscribers.get(link);
         if (feed != null) {
             heard(feed, now);
@@ -132,6 +137,12 @@ final class Feeds {
             feed.sendsNews = news != null;
             if (news != null) {
                 news.unconfirmed().forEach(feed.kept::remove);
+                forkOfferedAt = news.fork() == null
+                        ? forkOfferedAt
+                        : Math.max(forkOfferedAt, now - news.fork().ageNanos());
+            }
+            if (unheard.remove(feed.peer.id()) && unheard.isEmpty()) {
+                sendToThoseWithNews(new ToFeed.FeedsHeard(term));
             }
             link.send(new ToFeed.Missing(
                     term,
@@ -140,7 +151,7 @@ final class Feeds {
                     lost(fleet.members()),
                     turn(term),
                     now,
-                    fork == null ? null : fork.hash()));
+                    lastForks(state, now)));
             feed.awaited.clear();
             feed.awaited.addAll(heartbeat.awaited());
             subscribers.values().stream()
@@ -181,12 +192,18 @@ final class Feeds {
         return subscribers.values().stream().allMatch(feed -> feed.sendsNews || !names.contains(feed.peer.id()));
     }
 
-    void branchAccepted(long term, long ageNanos) {
+    void sendToThoseWithNews(ToFeed message) {
         subscribers.forEach((link, feed) -> {
             if (feed.sendsNews) {
-                link.send(new ToFeed.BranchAccepted(term, ageNanos));
+                link.send(message);
             }
         });
+    }
+
+    /** A post of the provisional branch has been logged, and its 202 waits to know which feeds its publisher may turn to. */
+    void awaitHeartbeats() {
+        unheard.clear();
+        unheard.addAll(liveNames(null));
     }
 
     List<String> liveNames(@Nullable String first) {
@@ -300,6 +317,14 @@ final class Feeds {
                 link.send(new ToFeed.AskPeers(term, sources));
             }
         });
+    }
+
+    private List<Hash> lastForks(ReplicatedState state, long now) {
+        return state.tooDeepFork() == null || now - forkOfferedAt < FORK_ON_ITS_WAY
+                ? List.of()
+                : Stream.concat(Stream.of(state.tooDeepFork()), Stream.ofNullable(state.waitingFork()))
+                        .map(BlockInfo::hash)
+                        .toList();
     }
 
     private String turn(long term) {

@@ -19,6 +19,7 @@ import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.PostNews;
 import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.roster.RosterEntry;
 
@@ -108,7 +109,8 @@ final class Leader {
             branchTimer.heard(feed, beat, now);
             PostNews news = beat.posts();
             if (news != null && news.acceptedAgeNanos() != null) {
-                feeds.branchAccepted(term, news.acceptedAgeNanos() + now - news.asOf(now));
+                feeds.sendToThoseWithNews(
+                        new ToFeed.BranchAccepted(term, news.acceptedAgeNanos() + now - news.asOf(now)));
             }
             if (news != null && news.fork() != null) {
                 forkWatch.offered(news.fork(), now);
@@ -150,6 +152,7 @@ final class Leader {
             List<String> through = post.feeds().isEmpty()
                     ? feeds.liveNames(null)
                     : post.feeds().subList(0, 1);
+            feeds.awaitHeartbeats();
             if (feeds.allSendNews(through)) {
                 branchTimer.registered(advanced, through, now);
             } else {

@@ -411,6 +411,7 @@ public final class ReplicatedState {
         Verdict verdict = RewindRules.judge(chain, begin.end(), begin.placement(), begin.rewind());
         if (verdict == Verdict.FORK_TOO_DEEP) {
             leave(begin.end(), begin.placement().current());
+            offeredFork = null;
             if (chain.provisional() != null && chain.level() >= FeatureLevel.TWO) {
                 return renewHead(verdict);
             }

@@ -37,7 +37,7 @@ public sealed interface ToFeed {
      * @param lost served ones that a replica needs, and that neither its peers nor the archive have; and those that a feed's check of a rewind lacks
      * @param turn changes with each report on the head, and with the leader
      * @param stamp a reading of the leader's clock; absent before release 0.8.0
-     * @param refusedFork the block that the ledger was last said to stand on, if the tip cannot reach it
+     * @param lastForks the block that was last refused as too deep, and any offered since. Empty while a publisher is bringing a fork
      */
     record Missing(
             long term,
@@ -46,7 +46,7 @@ public sealed interface ToFeed {
             List<Hash> lost,
             @Nullable String turn,
             @Nullable Long stamp,
-            @Nullable Hash refusedFork)
+            List<Hash> lastForks)
             implements ToFeed {}
 
     /** A replica or another feed has synced these files, of those that the last heartbeat awaited. */
@@ -54,6 +54,9 @@ public sealed interface ToFeed {
 
     /** A post of the provisional branch that began so long ago has got its 202. Only feeds that send {@link PostNews} are told. */
     record BranchAccepted(long term, long ageNanos) implements ToFeed {}
+
+    /** Every live feed has spoken since the last post of the provisional branch, which now waits if one fails. Sent likewise. */
+    record FeedsHeard(long term) implements ToFeed {}
 
     /** Another live process has this feed's name, so this one is not subscribed. */
     record NameInUse(long term) implements ToFeed {}

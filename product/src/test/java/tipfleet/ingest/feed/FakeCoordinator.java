@@ -157,7 +157,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                             lost,
                             null,
                             null,
-                            null));
+                            List.of()));
                 }
             }
             case FromFeed.Register(

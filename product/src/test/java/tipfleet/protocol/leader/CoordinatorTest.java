@@ -566,6 +566,29 @@ class CoordinatorTest implements Effects {
     }
 
     @Test
+    void aFeedHearsWhenEveryLiveFeedHasSpokenSinceItsPostOfABurst() {
+        Inbox<ToFeed> far = otherFeed();
+        beginBurst();
+        assertThat(feed.all(ToFeed.FeedsHeard.class)).isEmpty();
+
+        fromFeed(far, IDLE);
+
+        assertThat(feed.all(ToFeed.FeedsHeard.class)).hasSize(1);
+    }
+
+    @Test
+    void theFeedsHearOfAForkThatFollowsTheAlarmOnceItIsNoLongerOnItsWay() {
+        BlockInfo rival = rivalOfTheTip();
+        fromFeed(feed, reportInThisTurn(true));
+
+        beat(3 * SECOND, offerOf(rival, 0), feed);
+        assertThat(feed.last(ToFeed.Missing.class).lastForks()).isEmpty();
+
+        beat(2 * SECOND, IDLE, feed);
+        assertThat(feed.last(ToFeed.Missing.class).lastForks()).containsExactly(head.hash(), rival.hash());
+    }
+
+    @Test
     void every202StartsThePauseAgain() {
         BlockInfo rival = beginBurst();
         for (int repeats = 0; repeats < 10; repeats++) {
