@@ -51,19 +51,25 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
                 }
             }
         }
-        List<T> found = archive == null
-                ? List.of()
-                : fromArchive(
-                        archive,
-                        served == null ? candidates(archive, hash, logWasRead) : List.of(served),
-                        reader,
-                        failures);
-        if (found.size() == 1) {
-            return found.getFirst();
-        } else if (!found.isEmpty()) {
-            throw new IOException("the archive has different blocks with the hash " + hash
-                    + ", and no entry of the settled log says which was served");
-        } else if (!failures.isEmpty()) {
+        if (archive != null) {
+            List<BlockInfo> files = served == null ? candidates(archive, hash, logWasRead) : List.of(served);
+            List<T> found = fromArchive(archive, files, reader, failures);
+            if (found.size() == 1) {
+                return found.getFirst();
+            } else if (!found.isEmpty()) {
+                throw new IOException(
+                        ("the archive has different blocks with the hash %s, and no entry of the settled log says which was"
+                                        + " served. To print one, copy it and %s under the same names into an empty folder, and give that as"
+                                        + " --archive: %s")
+                                .formatted(
+                                        hash,
+                                        ArchiveKeys.MARKER,
+                                        files.stream()
+                                                .map(new ArchivedBlocks(archive)::key)
+                                                .toList()));
+            }
+        }
+        if (!failures.isEmpty()) {
             throw new IOException("no copy of block " + hash + " can be read\n  " + String.join("\n  ", failures));
         }
         throw new IOException((archive == null

@@ -129,7 +129,11 @@ class BlockExportTest {
             }
         }
         assertThatThrownBy(() -> BlockExport.from(null, archive).block(second.hash()))
-                .hasMessageContaining("different blocks");
+                .hasMessageContaining("different blocks")
+                .hasMessageContaining(
+                        new ArchivedBlocks(archive).key(EncodedBlock.of(second).info()))
+                .hasMessageContaining(new ArchivedBlocks(archive)
+                        .key(EncodedBlock.of(corrected).info()));
     }
 
     @Test
