@@ -77,4 +77,4 @@
 - [A slow repeat split a burst, and overlapping repeats held one](repeats-split-or-hold-burst.md)
 - [The warning of a waiting fork was missed, or false](fork-warning-missed-or-false.md)
 - [Under a permit, posts sent ahead were slow, and then refused for good](deep-posts-ahead-are-refused.md)
-- [`publish` can post a second starting state (open)](publish-takes-second-state.md)
+- [`publish` could post a second starting state](publish-takes-second-state.md)

@@ -1,9 +1,11 @@
-# `publish` can post a second starting state (open)
+# `publish` could post a second starting state
 
 Found by a model that tried to break the fixes to imports.
 
-**How it shows.** One fleet's export is published with `--stage`, and then its successor's, whose starting state drops an account. That account keeps its balance at the tip. The same happens if `publish` rewinds to the second export.
+**How it showed.** One fleet's export was published with `--stage`, and then its successor's, whose starting state drops an account. That account kept its balance at the tip. The same happened if `publish` rewound to the second export.
 
-**Cause.** `StreamPublisher.requireNoSecondState` seeks the parent only in `LedgerView.blocks()`, which lacks staged and final blocks.
+**Cause.** `StreamPublisher.requireNoSecondState` sought the parent only in `LedgerView.blocks()`, which lacks staged and final blocks.
 
-**A fix that was tried.** Seeking it in `staged()` too, and refusing in `beginDeep` if the branch has a block with `stateBegins`, passed the finder's script in both cases. It has no test yet, and is not merged. Publishing one long export twice was not tried with it.
+**Fix.** It looks among the staged blocks too. A deep branch always begins above a block of the fleet's, so one that has a block with `stateBegins` is refused.
+
+**Tests.** `FeedNodeTest.norOnTopOfAStagedBlock`, and `DeepForkIT.anExportCanBePublishedTwiceButADeepBranchThatBeginsAStateIsRefused`.

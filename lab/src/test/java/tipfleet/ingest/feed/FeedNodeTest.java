@@ -350,8 +350,19 @@ class FeedNodeTest {
 
     @Test
     void anExportThatBeginsAStateIsNotPostedOnTopOfTheFleetsBlocks() throws Exception {
-        var state = new BlockJson.Exported(blocks.child(first, 1), new StateMarks(true, 0, 0), null);
+        assertStateIsRefusedAbove(first);
+    }
 
+    @Test
+    void norOnTopOfAStagedBlock() throws Exception {
+        Block staged = blocks.child(first, 1);
+        client.publishBranch(List.of(staged), PostTerms.STAGED);
+
+        assertStateIsRefusedAbove(staged);
+    }
+
+    private void assertStateIsRefusedAbove(Block parent) throws Exception {
+        var state = new BlockJson.Exported(blocks.child(parent, 1), new StateMarks(true, 0, 0), null);
         try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
             assertThatThrownBy(() -> stream.publishSome(List.of(state))).hasMessageContaining("second starting state");
         }

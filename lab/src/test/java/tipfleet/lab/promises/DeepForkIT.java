@@ -331,6 +331,28 @@ class DeepForkIT {
         assertExports(left);
     }
 
+    @Test
+    void anExportCanBePublishedTwiceButADeepBranchThatBeginsAStateIsRefused() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block first = ledger.first(7);
+        Block shared = grow(first, 80);
+        Block left = grow(shared, 20);
+        for (int round = 0; round < 2; round++) {
+            Launcher.Result result = publishAsExport(left.chain().toList().reversed());
+            assertThat(result.status()).as(result.err()).isZero();
+        }
+
+        assertThat(publishAsExport(above(shared, grow(shared, 21))).err()).contains("second starting state");
+        assertRight(left);
+    }
+
+    private Launcher.Result publishAsExport(List<Block> blocks) throws Exception {
+        List<String> lines =
+                new ArrayList<>(blocks.stream().map(Block::toString).toList());
+        lines.set(0, "{\"stateBegins\":true," + lines.getFirst().substring(1));
+        return fleet.run("publish", "--wait", Files.write(folder.resolve("export"), lines));
+    }
+
     private void start(Object... options) throws IOException {
         fleet = new UpFleet(
                 folder.resolve("fleet"),

@@ -75,6 +75,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     private @Nullable Held held;
     private @Nullable DeepStream deep;
+    private @Nullable BlockHeader stateBlock;
 
     private boolean hasMovedHead;
     private boolean endsStaged;
@@ -164,15 +165,23 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** An export's first block replaces all earlier accounts, which no post can say. */
     private void requireNoSecondState(BlockJson.Exported next) throws IOException, InterruptedException {
-        List<Hash> known = next.marks().begins()
-                ? client.ledger().blocks().stream().map(BlockHeader::hash).toList()
-                : List.of();
-        if (known.contains(next.block().parent())
-                && !known.contains(next.block().hash())) {
-            throw new SetupException(
-                    "a second starting state begins at block " + next.block().height()
-                            + " and may drop the fleet's accounts, so only `import` can join these chains");
+        if (!next.marks().begins()) {
+            return;
         }
+        BlockHeader state = next.block().header();
+        stateBlock = state;
+        LedgerView ledger = client.ledger();
+        List<Hash> known = Stream.concat(ledger.blocks().stream(), ledger.staged().stream())
+                .map(BlockHeader::hash)
+                .toList();
+        if (known.contains(state.parent()) && !known.contains(state.hash())) {
+            throw secondState(state);
+        }
+    }
+
+    private static SetupException secondState(BlockHeader state) {
+        return new SetupException("a second starting state begins at block " + state.height()
+                + " and may drop the fleet's accounts, so only `import` can join these chains");
     }
 
     /** The blocks of a request that is refused are left to go one by one, which finds the one at fault. */
@@ -320,6 +329,10 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** The fleet has no copy of the blocks that it left without serving them. */
     private void beginDeep(Block first, LedgerView seen, Finality marks) throws IOException, InterruptedException {
+        if (stateBlock != null && (stateBlock.hash().equals(first.hash()) || unserved.contains(stateBlock.hash()))) {
+            // A deep branch always begins above a block of the fleet's.
+            throw secondState(stateBlock);
+        }
         DeepStream branch = new DeepStream(client, seen, first, marks, receipts);
         for (Hash hash : unserved) {
             byte[] json = kept.read(hash);
