@@ -60,6 +60,8 @@
 - [An overload outlasted its surge](overload-outlasts-its-surge.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
+- [A pinned call of a method that the node lacks was refused for ever](pinned-call-of-missing-method.md)
+- [A pinned call that ran out of gas named no block](pinned-failure-names-no-block.md)
 - [A pinned call at an older block read that whole block](pinned-call-reads-whole-block.md)
 - [After a restart on a ledger with many logs, histories and counts were refused](restart-refuses-histories.md)
 - [A pinned call got the node's "block not found" when the node lagged](pinned-call-error-for-lag.md)

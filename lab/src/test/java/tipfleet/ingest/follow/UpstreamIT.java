@@ -81,6 +81,8 @@ class UpstreamIT {
         URI gateway = fleet.nodes(Role.GATEWAY).getFirst().url();
         rpc = gateway.resolve("/rpc");
         answers = new FleetAnswers(gateway, anvil, new Random(1));
+        // Tests read the block below the tip, which must not be the edited genesis.
+        pay();
     }
 
     @BeforeEach
@@ -156,13 +158,16 @@ class UpstreamIT {
     }
 
     @Test
-    void aRevertNamesItsBlockButTheNodesOtherErrorsDoNot() throws Exception {
+    void aCallThatFailsNamesItsBlockButAMalformedOneDoesNot() throws Exception {
         Response reverted = post(call(REVERTER, "'latest'"));
+        Response failed = post(call(REVERTER, "'latest'").replace("'to':'" + REVERTER + "'", "'data':'0xfe'"));
         Response malformed = post(call("nobody", "'latest'"));
 
         assertThat(reverted.json().get("error"))
                 .isEqualTo(json("{'code':3,'message':'execution reverted','data':'0x'}"));
         assertThat(reverted.block()).isPresent();
+        assertThat(failed.json().get("error")).isEqualTo(json("{'code':-32000,'message':'invalid opcode'}"));
+        assertThat(failed.block()).isPresent();
         assertThat(malformed.json().at("/error/code").intValue()).isEqualTo(-32602);
         assertThat(malformed.block()).isEmpty();
     }

@@ -2,16 +2,16 @@ package tipfleet.serving.upstream;
 
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -40,9 +40,13 @@ final class NodeCalls {
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;
 
+    /** Some providers deal even a batch among their nodes. One of those may lack a block this near the tip, though another has it. */
+    private static final int LAG_BLOCKS = 8;
+
     private static final String NOBODY = new Address(0, 0, 0).toString();
 
-    static final int REVERTED = 3;
+    private static final Pattern NUMBER = Pattern.compile("0x\\p{XDigit}++|\\b\\p{XDigit}++\\b");
+
     private static final int INTERNAL_ERROR = -32603;
 
     /**
@@ -92,56 +96,53 @@ final class NodeCalls {
 
     private CallOutcome byHash(Call call, BlockName block, BlockName tip) throws InterruptedException {
         Map<String, String> byHash = Map.of("blockHash", block.hash().toString());
-        ArrayNode params = call.params().asArray().deepCopy();
-        int place = UpstreamMethods.blockPlace(call.method());
-        if (place < params.size()) {
-            params.remove(place);
-        }
-        params.insertPOJO(place, byHash);
-        RpcCall pinned = new RpcCall(call.method(), params);
-        CallOutcome outcome = outcomeOf(ask(pinned, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer));
+        RpcCall pinned = at(call, byHash);
+        JsonNode first = replyOf(pinned);
+        CallOutcome outcome = outcomeOf(first);
         if (outcome.ofTip()) {
             return outcome;
         }
-        // No code tells a call that is wrong from a block that the node lacks, so ask things that cannot be wrong.
+        // No code or words tell a block that the node lacks from its other troubles. But every node has a latest block.
         // The block may have come since the call, and behind a balancer only one request is sure to meet one node.
-        List<JsonNode> replies = askTogether(
-                List.of(RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, atUnknownBlock(call.method())));
-        if (!replies.get(0).hasNonNull("result")) {
-            if (tip.height() - block.height() < RECENT_BLOCKS) {
-                throw noAnswer();
-            }
-            return outcome;
+        List<RpcCall> questions = List.of(RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, at(call, "latest"));
+        List<JsonNode> replies = ask(questions, PATIENCE).stream()
+                .flatMap(each -> each.reply().stream())
+                .toList();
+        if (replies.size() < questions.size() || !(replies.get(1).has("result") || isSameError(replies.get(1), first))) {
+            // The node may have turned the batch down.
+            replies = List.of(replyOf(questions.get(0)), replyOf(pinned), replyOf(questions.get(2)));
         }
         CallOutcome again = outcomeOf(replies.get(1));
-        // Some providers deal even a batch among their nodes.
-        if (!again.ofTip()
-                && MissingBlock.isSaidBy(again.value(), replies.get(2).path("error"))) {
+        long depth = tip.height() - block.height();
+        boolean mayLag = replies.get(0).hasNonNull("result")
+                ? depth < LAG_BLOCKS && !isSameError(replies.get(1), replies.get(2))
+                : depth < RECENT_BLOCKS;
+        if (!again.ofTip() && mayLag) {
             throw noAnswer();
         }
         return again;
     }
 
-    private static RpcCall atUnknownBlock(String method) {
-        Map<String, String> block = Map.of("blockHash", "0x" + "5a".repeat(Hash.BYTES));
-        return switch (method) {
-            case "eth_call" -> RpcCall.of(method, Map.of("to", NOBODY), block);
-            case "eth_getStorageAt" -> RpcCall.of(method, NOBODY, "0x0", block);
-            case "eth_getProof" -> RpcCall.of(method, NOBODY, List.of(), block);
-            default -> RpcCall.of(method, NOBODY, block);
-        };
+    private static RpcCall at(Call call, Object block) {
+        ArrayNode params = call.params().asArray().deepCopy();
+        int place = UpstreamMethods.blockPlace(call.method());
+        if (place < params.size()) {
+            params.remove(place);
+        }
+        return new RpcCall(call.method(), params.insertPOJO(place, block));
     }
 
-    /** In one batch, or one by one if the node turns that down. */
-    private List<JsonNode> askTogether(List<RpcCall> calls) throws InterruptedException {
-        List<NodeReply> batch = ask(calls, PATIENCE);
-        boolean whole = batch.stream().allMatch(each -> each.reply().isPresent());
-        List<JsonNode> replies = new ArrayList<>();
-        for (int i = 0; i < calls.size(); i++) {
-            replies.add(
-                    (whole ? batch.get(i) : ask(calls.get(i), PATIENCE)).reply().orElseThrow(NodeCalls::noAnswer));
-        }
-        return replies;
+    /** Numbers aside, since a provider may name each request in its message. */
+    private static boolean isSameError(JsonNode one, JsonNode other) {
+        Function<JsonNode, String> words = reply ->
+                NUMBER.matcher(reply.at("/error/message").asString("")).replaceAll("");
+        return one.hasNonNull("error")
+                && one.at("/error/code").equals(other.at("/error/code"))
+                && words.apply(one).equals(words.apply(other));
+    }
+
+    private JsonNode replyOf(RpcCall call) throws InterruptedException {
+        return ask(call, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer);
     }
 
     private CallOutcome outcomeOf(JsonNode reply) {
@@ -149,15 +150,10 @@ final class NodeCalls {
         if (value != null) {
             return new CallOutcome("result", NODES.stringNode(value), true);
         }
-        JsonNode error = reply.path("error");
-        if (error.path("code").intValue(0) == REVERTED) {
-            // Clients word a revert differently, but its data says it all.
-            CallOutcome reverted = CallOutcome.error(REVERTED, "execution reverted", true);
-            reverted.value().asObject().put("data", error.path("data").stringValue("0x"));
-            return reverted;
-        }
         // No pinned method gives null for a block that the node has.
-        return CallOutcome.of(reply, !reply.hasNonNull("error") && reply.hasNonNull("result"));
+        return CallFailure.inFixedWords(reply.path("error"))
+                .map(failure -> new CallOutcome("error", failure, true))
+                .orElseGet(() -> CallOutcome.of(reply, !reply.hasNonNull("error") && reply.hasNonNull("result")));
     }
 
     /** @param mayRefuse false if the request sends a transaction, since clients repeat a refused request unasked */

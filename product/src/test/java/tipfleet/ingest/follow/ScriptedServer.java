@@ -41,7 +41,7 @@ public final class ScriptedServer implements AutoCloseable {
         }
     }
 
-    record Refusal(int status, Object body) {}
+    public record Refusal(int status, Object body) {}
 
     private final HttpServer server;
 
@@ -52,7 +52,7 @@ public final class ScriptedServer implements AutoCloseable {
     public volatile IntSupplier status = () -> 200;
 
     /** Gives the response to a whole request, in place of the script's, or null. */
-    volatile Function<JsonNode, Refusal> refusal = request -> null;
+    public volatile Function<JsonNode, Refusal> refusal = request -> null;
 
     /** Requests for any path but this are sent there, with {@link #redirectStatus}. */
     volatile URI redirect;

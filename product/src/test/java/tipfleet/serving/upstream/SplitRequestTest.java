@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,7 @@ class SplitRequestTest {
     private final AtomicInteger calls = new AtomicInteger();
     private final FairBudget budget = new FairBudget(6 << 20);
     private boolean smallValues;
+    private TipName named;
 
     @AutoClose
     private final ScriptedServer server = new ScriptedServer((_, _) -> RESULT);
@@ -110,6 +112,8 @@ class SplitRequestTest {
     void behindABalancerALaggingNodesErrorIsNotPassedOn(int code, String message, boolean lags)
             throws InterruptedException {
         failCalls(code, message);
+        BiFunction<String, JsonNode, JsonNode> atTheBlock = server.script;
+        server.script = (method, params) -> params.get(1).isObject() ? atTheBlock.apply(method, params) : RESULT;
 
         if (lags) {
             assertThatThrownBy(() -> answer(1, "eth_call", "{}")).isInstanceOf(RefusalException.class);
@@ -122,7 +126,7 @@ class SplitRequestTest {
     @Test
     void norIsOneInUnfamiliarWords() {
         server.script = (method, params) -> {
-            if (method.equals("eth_call")) {
+            if (method.equals("eth_call") && params.get(1).isObject()) {
                 throw new RpcError(-32000, params.at("/1/blockHash") + " has not been imported yet");
             }
             return RESULT;
@@ -155,13 +159,56 @@ class SplitRequestTest {
         }
     }
 
+    /** The node takes batches, or rejects them whole, or with an error for each call. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 200})
+    void aMethodThatTheNodeLacksGetsItsErrorAndNoAdviceToRetry(int statusOfBatch) throws InterruptedException {
+        server.refusal = request -> {
+            List<Map<String, Object>> errors = request.valueStream()
+                    .map(call -> Map.of("id", call.path("id"), "error", Map.of("code", -32600, "message", "no batch")))
+                    .toList();
+            return request.isArray() && statusOfBatch > 0
+                    ? new ScriptedServer.Refusal(statusOfBatch, statusOfBatch == 200 ? errors : "no")
+                    : null;
+        };
+        server.script = (method, _) -> {
+            if (method.equals("eth_call")) {
+                throw new RpcError(-32601, "no such method, in request " + calls.incrementAndGet());
+            }
+            return RESULT;
+        };
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32601);
+        assertThat(named).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-32003, 'EVM error OutOfGas', -32000, out of gas",
+        "-32000, 'out of gas: not enough gas for reentrancy sentry', -32000, out of gas",
+        "-32603, EVM error InvalidFEOpcode, -32000, invalid opcode",
+        "-32000, 'invalid opcode: INVALID', -32000, invalid opcode",
+        "-32000, 'failed with 5 gas: insufficient funds for gas * price + value: have 0', -32000, insufficient funds for gas * price + value",
+        "-32000, execution reverted, 3, execution reverted"
+    })
+    void aCallThatFailsAtItsBlockNamesThatBlockInTheSameWordsFromAnyNode(
+            int code, String message, int fixedCode, String fixedMessage) throws InterruptedException {
+        failCalls(code, message);
+
+        JsonNode error = answer(1, "eth_call", "{}").at("/0/error");
+
+        assertThat(error.path("code").intValue()).isEqualTo(fixedCode);
+        assertThat(error.path("message").stringValue()).isEqualTo(fixedMessage);
+        assertThat(named).isEqualTo(TIP);
+    }
+
     @Test
     void aCallsOwnErrorComesFromANodeThatTakesNoBatches() throws InterruptedException {
         server.status = () -> calls.incrementAndGet() == 2 ? 400 : 200;
-        failCalls(-32000, "out of gas");
+        failCalls(-32000, "too many storage keys");
 
         assertThat(answer(1, "eth_call", "{}").at("/0/error/message").stringValue())
-                .isEqualTo("out of gas");
+                .isEqualTo("too many storage keys");
     }
 
     @Test
@@ -337,7 +384,8 @@ class SplitRequestTest {
 
     private void failCalls(int code, String message) {
         server.script = (method, params) -> {
-            if (!params.toString().contains(TIP.block().hash().toString())) {
+            if (params.at("/1/blockHash").isString()
+                    && !params.toString().contains(TIP.block().hash().toString())) {
                 throw new RpcError(-32000, "header for hash not found");
             } else if (method.equals("eth_call")) {
                 throw new RpcError(code, message);
@@ -361,12 +409,13 @@ class SplitRequestTest {
                 Request.parse(Collections.nCopies(count, call).toString().getBytes(UTF_8));
         byte[] local = (method.equals("eth_call") ? "{\"result\":\"0x9\"}" : "{\"result\":null}").getBytes(UTF_8);
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
-            return JSON.readTree(new SplitRequest(request)
+            SplitRequest.Merged merged = new SplitRequest(request)
                     .answer(
                             (_, _) -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
                             new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true, smallValues),
-                            memory)
-                    .body());
+                            memory);
+            named = merged.tip();
+            return JSON.readTree(merged.body());
         }
     }
 }

@@ -1,0 +1,73 @@
+package tipfleet.serving.upstream;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The ways in which a call fails at a block, whichever node runs it. Such a failure is that block's answer, so it must have the same bytes
+ * from every kind of node (P1). The words are geth's, which clients' libraries know.
+ */
+enum CallFailure {
+    REVERT("execution reverted", "(execution)?revert"),
+    OUT_OF_GAS("out of gas", "outofgas|(memory|memorylimit|invalidoperand)OOG|gasuintoverflow"),
+    INVALID_OPCODE("invalid opcode", "invalid(FE)?opcode|opcodenotfound|badinstruction|notactivated"),
+    INVALID_JUMP("invalid jump destination", "(invalid|bad)jump"),
+    STACK_UNDERFLOW("stack underflow", "stackunderflow"),
+    STACK_OVERFLOW("stack limit reached", "stack(overflow|limit)"),
+    OUT_OF_BOUNDS("return data out of bounds", "returndataoutofbounds|outofoffset"),
+    NO_FUNDS(
+            "insufficient funds for gas * price + value",
+            "insufficientfundsfor(gas|transfer)|insufficientsenderbalance|outoffund"),
+    LOW_FEE("max fee per gas less than block base fee", "(maxfeepergas|feecap)lessthanblockbasefee"),
+    LOW_GAS("intrinsic gas too low", "intrinsicgastoolow");
+
+    private static final int REVERTED = 3;
+    private static final int FAILED = -32000;
+
+    private final String message;
+
+    /** How nodes begin to say it, once all but the letters are gone. */
+    private final Pattern words;
+
+    CallFailure(String message, String words) {
+        this.message = message;
+        this.words = Pattern.compile("(?i)(EVMerror|err|failedwithgas)?(" + words + ")");
+    }
+
+    /** The error to give the client. Empty if the node's may be its own trouble. */
+    static Optional<JsonNode> inFixedWords(JsonNode error) {
+        String said = error.path("message").stringValue("");
+        String data = error.path("data").stringValue("");
+        if (said.equals(UpstreamNode.TOO_LARGE_MESSAGE)) {
+            return Optional.of(error);
+        } else if (error.path("code").intValue(0) == REVERTED) {
+            return Optional.of(reverted(data));
+        }
+        return Stream.of(values())
+                .filter(failure -> failure.begins(said) || failure.begins(data))
+                .findFirst()
+                .map(failure -> failure == REVERT ? revertWithoutItsCode(said, data) : error(FAILED, failure.message));
+    }
+
+    private boolean begins(String text) {
+        return words.matcher(text.replaceAll("[^A-Za-z]", "")).lookingAt();
+    }
+
+    /** A node that has decoded the contract's reason, and gives no data, keeps its words. */
+    private static JsonNode revertWithoutItsCode(String said, String data) {
+        return said.contains(":") && !data.contains("0x") ? error(FAILED, said) : reverted(data);
+    }
+
+    private static JsonNode reverted(String data) {
+        int hex = data.indexOf("0x");
+        return error(REVERTED, REVERT.message).put("data", hex < 0 ? "0x" : data.substring(hex));
+    }
+
+    private static ObjectNode error(int code, String message) {
+        return JsonNodeFactory.instance.objectNode().put("code", code).put("message", message);
+    }
+}
