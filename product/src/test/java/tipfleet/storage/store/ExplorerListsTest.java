@@ -60,16 +60,20 @@ class ExplorerListsTest {
         grow(2);
         assertAllLists();
         grow(80);
-        for (Index kind : List.of(Indexes.EVENTS, Indexes.ASSETS, Indexes.TOTALS)) {
-            assertThat(catalog().runs(kind).getFirst().run().last())
-                    .as(kind + " is merged")
-                    .isGreaterThan(kind.equals(Indexes.TOTALS) ? 25 : 50);
-        }
+        assertMerged(Indexes.EVENTS);
+        assertMerged(Indexes.ASSETS);
         assertThat(catalog().runs(Indexes.EVENTS.base())).isNotEmpty();
         assertAllLists();
 
         fleet.stores.values().forEach(Stores::evictCache);
         assertAllLists();
+
+        // No run of counts is longer than the chain above it.
+        grow(45);
+        assertMerged(Indexes.TOTALS);
+        ACCOUNTS.forEach(this::assertCount);
+        fleet.stores.values().forEach(Stores::evictCache);
+        ACCOUNTS.forEach(this::assertCount);
     }
 
     @Test
@@ -184,6 +188,10 @@ class ExplorerListsTest {
         fleet.skippedTasks.clear();
         fleet.rest();
         ACCOUNTS.forEach(this::assertCount);
+    }
+
+    private void assertMerged(Index kind) throws IOException {
+        assertThat(catalog().runs(kind).getFirst().run().last()).as(kind + " is merged").isGreaterThan(50);
     }
 
     private StoreFleet start(int replicas) throws IOException {
