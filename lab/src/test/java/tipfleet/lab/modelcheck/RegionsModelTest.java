@@ -2,12 +2,14 @@ package tipfleet.lab.modelcheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.lab.modelcheck.RegionsModel.Claim;
 import tipfleet.lab.modelcheck.RegionsModel.Flaw;
 import tipfleet.lab.modelcheck.RegionsModel.Moves;
+import tipfleet.testing.KnownIssue;
 
 class RegionsModelTest {
     /** A rewind that ends higher takes six blocks. */
@@ -15,9 +17,8 @@ class RegionsModelTest {
     @CsvSource({
         "FORKS, NO_EARLIER_TURN, 5, 5, true",
         "RETURNS, NO_EARLIER_TURN, 5, 5, true",
-        "REWINDS, NOT_BEFORE_IT_JOINED, 5, 5, true",
+        "REWINDS, NO_EARLIER_TURN, 5, 5, true",
         "REWINDS_AND_RETURNS, NO_EARLIER_TURN, 6, 4, true",
-        "REWINDS_OF_ANY_DEPTH, NO_EARLIER_TURN, 6, 3, false",
         "STEPS_BACK, NOT_BEFORE_IT_JOINED, 4, 5, true",
         "REWINDS_THAT_END_HIGHER, NO_EARLIER_TURN, 6, 4, true",
         "REWINDS_ABOVE_A_MARK, NO_EARLIER_TURN, 6, 4, true",
@@ -27,12 +28,20 @@ class RegionsModelTest {
         check(new RegionsModel.Setup(Flaw.NONE, moves, claim, blocks, turns), holds);
     }
 
+    @Test
+    void aClientKeepsItsOrderThroughARewindThatNeedsAnOperator() {
+        KnownIssue.shows(() -> check(
+                new RegionsModel.Setup(Flaw.NONE, Moves.REWINDS_OF_ANY_DEPTH, Claim.NO_EARLIER_TURN, 6, 3), true));
+    }
+
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void everyFlawIsCaught(Flaw flaw) {
         check(
                 switch (flaw) {
                     case LEFT_BLOCK_COUNTS -> new RegionsModel.Setup(flaw, Moves.RETURNS, Claim.NO_EARLIER_TURN, 5, 5);
+                    case FINAL_LEFT_BLOCK_COUNTS ->
+                        new RegionsModel.Setup(flaw, Moves.REWINDS_AND_RETURNS, Claim.NO_EARLIER_TURN, 6, 4);
                     case FINAL_HEIGHT_DECIDES ->
                         new RegionsModel.Setup(flaw, Moves.REWINDS, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
                     default ->

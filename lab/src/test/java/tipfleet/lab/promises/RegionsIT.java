@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.testing.KnownIssue;
 
 /** Two fleets of one ledger. A client moves from east to west with {@code Ledger-After}. Each test leaves both at the ledger's head. */
 class RegionsIT {
@@ -33,6 +34,8 @@ class RegionsIT {
         west = new UpFleet(folder.resolve("west"), "--ledger", "none", "--replicas", 1, "--coordinators", 1);
         head = LEDGER.first(1);
         List.of(east, west).forEach(fleet -> fleet.publishAndAwaitTip(head));
+        // Checked here, since a test's finalized mark would let it pass too.
+        assertAnswered("0:" + head.json().path("parent").stringValue(), head);
     }
 
     @AfterAll
@@ -82,10 +85,22 @@ class RegionsIT {
 
         west.publishAndAwaitTip(head);
         assertAnswered(name(head), head);
-        extendBoth(16);
+        // The other fleet may have returned to it by a rewind.
+        extendBoth(20);
         assertRefused(abandoned);
-        extendBoth(1);
+        finalizeBoth(longer.height());
         assertAnswered(abandoned, head);
+    }
+
+    @Test
+    void aClientThatHasNotMovedIsAnsweredAsSoonAsAForkHasTakenItsBlock() {
+        Block abandoned = LEDGER.after(head);
+        west.publishAndAwaitTip(abandoned);
+        extendBoth(2);
+
+        Http reply = untilDecided("gateway-0", name(abandoned));
+
+        KnownIssue.shows(() -> assertThat(reply.status()).isEqualTo(200));
     }
 
     @Test
@@ -110,10 +125,7 @@ class RegionsIT {
 
         extendBoth(17);
         assertRefused(seen);
-        head = LEDGER.after(head);
-        east.publishAndAwaitTip(head);
-        assertThat(west.offer("?wait=tip&finalized=" + rival.height(), head).status())
-                .isLessThan(300);
+        finalizeBoth(rival.height());
         assertAnswered(seen, head);
     }
 
@@ -134,6 +146,14 @@ class RegionsIT {
         }
     }
 
+    private static void finalizeBoth(long height) {
+        head = LEDGER.after(head);
+        for (UpFleet fleet : List.of(east, west)) {
+            assertThat(fleet.offer("?wait=tip&finalized=" + height, head).status())
+                    .isLessThan(300);
+        }
+    }
+
     private static String servedInTheEast(Block block) {
         east.publishAndAwaitTip(block);
         return east.query("gateway-0", "/v1/tip").header("Ledger-Block");
@@ -141,11 +161,15 @@ class RegionsIT {
 
     private static void assertRefused(String seen) {
         for (String front : FRONTS) {
-            Http reply = eventually(
-                    () -> Http.send(request(front, "/v1/tip", seen)),
-                    any -> any.status() != 503 || any.text().contains("ahead_of_tip"));
+            Http reply = untilDecided(front, seen);
             assertThat(reply.status()).as(reply.text()).isEqualTo(503);
         }
+    }
+
+    private static Http untilDecided(String front, String seen) {
+        return eventually(
+                () -> Http.send(request(front, "/v1/tip", seen)),
+                any -> any.status() != 503 || any.text().contains("ahead_of_tip"));
     }
 
     private static void assertAnswered(String seen, Block tip) {

@@ -3,6 +3,7 @@ package tipfleet.serving.answer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.PassedBlocks;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.runtime.os.CurrentClient;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
@@ -17,6 +18,7 @@ import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.storage.store.NotIndexedException;
+import tipfleet.storage.store.Snapshot;
 
 /**
  * What a call comes to at one snapshot.
@@ -73,12 +75,13 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
     }
 
     private static Passed judge(BlockName block, Admitted at) {
-        boolean isFinal = PassedBlocks.isBeyondReturn(block.height(), at.tip());
         if (PassedBlocks.isDecided(block.height(), at.tip())) {
             return Passed.FOR_GOOD;
-        } else if (block.isOnChain(at.snapshot())) {
-            return isFinal ? Passed.FOR_GOOD : Passed.AT_THIS_TIP;
         }
-        return isFinal && at.snapshot().hasSettled(block.hash()) ? Passed.FOR_GOOD : Passed.NOT_YET;
+        Snapshot chain = at.snapshot();
+        BlockHeader first = block.height() == chain.firstHeight() - 1 ? chain.block(chain.firstHeight()) : null;
+        boolean isAncestor =
+                first == null ? block.isOnChain(chain) : first.parent().equals(block.hash());
+        return isAncestor ? Passed.AT_THIS_TIP : Passed.NOT_YET;
     }
 }

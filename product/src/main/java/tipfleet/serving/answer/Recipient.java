@@ -22,6 +22,14 @@ public interface Recipient {
 
     void refused(Refused refused);
 
+    /**
+     * Asked before an answer is built on that tip which may not name it, and may do what cannot be undone. After a no, the call gets no
+     * outcome.
+     */
+    default boolean takes(TipName tip) {
+        return true;
+    }
+
     /** The call now waits for an owner or the archive, and takes none of this machine's time meanwhile. */
     default void waitsElsewhere() {}
 

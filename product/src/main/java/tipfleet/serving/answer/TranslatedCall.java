@@ -60,6 +60,11 @@ public final class TranslatedCall implements Recipient {
     }
 
     @Override
+    public boolean takes(TipName tip) {
+        return client.takes(tip);
+    }
+
+    @Override
     public boolean isWaiting() {
         return client.isWaiting();
     }

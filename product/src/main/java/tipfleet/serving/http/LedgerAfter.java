@@ -21,7 +21,7 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.query.BlockName;
 
 /**
- * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A final block is
+ * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A decided block is
  * checked once in a generation. A newer one may leave the chain, so its check holds for one tip. One event loop owns it.
  */
 final class LedgerAfter {
@@ -122,15 +122,20 @@ final class LedgerAfter {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            Verdict used = Objects.requireNonNull(verdict);
-            if (tip == null
-                    || (used.generation() == backend.generation()
-                            && (used.onlyAt() == null || tip.equals(used.onlyAt())))) {
+            if (tip == null || takes(tip)) {
                 recipient.answered(tip, answer);
-            } else {
-                passed.remove(question.block(), used);
-                begin();
             }
+        }
+
+        @Override
+        public boolean takes(TipName tip) {
+            Verdict used = Objects.requireNonNull(verdict);
+            if (used.generation() == backend.generation() && (used.onlyAt() == null || tip.equals(used.onlyAt()))) {
+                return true;
+            }
+            passed.remove(question.block(), used);
+            begin();
+            return false;
         }
 
         @Override

@@ -108,7 +108,8 @@ final class NodeCalls {
         List<JsonNode> replies = ask(questions, PATIENCE).stream()
                 .flatMap(each -> each.reply().stream())
                 .toList();
-        if (replies.size() < questions.size() || !(replies.get(1).has("result") || isSameError(replies.get(1), first))) {
+        if (replies.size() < questions.size()
+                || !(replies.get(1).has("result") || isSameError(replies.get(1), first))) {
             // The node may have turned the batch down.
             replies = List.of(replyOf(questions.get(0)), replyOf(pinned), replyOf(questions.get(2)));
         }
@@ -134,8 +135,8 @@ final class NodeCalls {
 
     /** Numbers aside, since a provider may name each request in its message. */
     private static boolean isSameError(JsonNode one, JsonNode other) {
-        Function<JsonNode, String> words = reply ->
-                NUMBER.matcher(reply.at("/error/message").asString("")).replaceAll("");
+        Function<JsonNode, String> words =
+                reply -> NUMBER.matcher(reply.at("/error/message").asString("")).replaceAll("");
         return one.hasNonNull("error")
                 && one.at("/error/code").equals(other.at("/error/code"))
                 && words.apply(one).equals(words.apply(other));

@@ -148,6 +148,8 @@ public final class Upstream implements AutoCloseable {
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
             } catch (RefusalException e) {
                 return () -> recipient.refused(e.refused);
+            } catch (UnwantedTipException e) {
+                return () -> {};
             } catch (InterruptedException e) {
                 return () -> recipient.refused(Refusals.STOPPING);
             } catch (RuntimeException e) {
@@ -162,7 +164,7 @@ public final class Upstream implements AutoCloseable {
             if (!client.isWaiting()) {
                 throw new RefusalException(Refusals.HUNG_UP);
             }
-            AwaitedAnswer awaited = new AwaitedAnswer(memory);
+            AwaitedAnswer awaited = new AwaitedAnswer(memory, client);
             onLoop(() -> replicas.answer(batch, awaited));
             return awaited.get();
         }
@@ -172,14 +174,21 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
+    /** The client does not {@link Recipient#takes take} the replicas' tip. */
+    private static final class UnwantedTipException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     /** It never stops waiting, since a cancelled call has no outcome, and its thread would keep its slot for ever. */
     private static final class AwaitedAnswer implements Recipient {
         private record Given(@Nullable TipName tip, Answer answer) {}
 
         private final CompletableFuture<Given> given = new CompletableFuture<>();
         private final RequestMemory memory;
+        private final Recipient client;
 
-        AwaitedAnswer(RequestMemory memory) {
+        AwaitedAnswer(RequestMemory memory, Recipient client) {
+            this.client = client;
             this.memory = memory;
         }
 
@@ -190,7 +199,9 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            if (memory.tryKeep(answer.body().remaining())) {
+            if (tip != null && !client.takes(tip)) {
+                given.completeExceptionally(new UnwantedTipException());
+            } else if (memory.tryKeep(answer.body().remaining())) {
                 given.complete(new Given(tip, answer.copy()));
             } else {
                 refused(BUSY);
@@ -210,7 +221,7 @@ public final class Upstream implements AutoCloseable {
                 }
                 return ReplicaReplies.of(answer.tip(), answer.answer().body().array());
             } catch (ExecutionException e) {
-                throw e.getCause() instanceof RefusalException refusal ? refusal : new IllegalStateException(e);
+                throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
             }
         }
     }

@@ -1,15 +1,24 @@
 package tipfleet.serving.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import tipfleet.ingest.follow.ScriptedServer;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
@@ -22,12 +31,14 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
+import tipfleet.serving.upstream.Upstream;
+import tools.jackson.databind.node.IntNode;
 
 /** The backend's chain has every block up to its tip, and time passes only when the test says so. */
 class LedgerAfterTest implements Backend {
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final LedgerAfter order = new LedgerAfter(this, channel.eventLoop());
-    private final List<String> outcomes = new ArrayList<>();
+    private LedgerAfter order = new LedgerAfter(this, channel.eventLoop());
+    private final List<String> outcomes = new CopyOnWriteArrayList<>();
     private long tip = 5;
     private int calls;
     private Passed onChain = Passed.FOR_GOOD;
@@ -82,9 +93,42 @@ class LedgerAfterTest implements Backend {
         assertThat(outcomes).containsExactly("answered", "answered", "answered", "ahead_of_tip");
     }
 
+    /** A fork takes the block off the chain just after it was checked. */
+    @Test
+    void aBatchThatWillNameNoBlockIsCheckedAgainBeforeItReachesTheNode() throws IOException {
+        onChain = Passed.AT_THIS_TIP;
+        AtomicInteger atTheNode = new AtomicInteger();
+        byte[] batch = """
+                [{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"},{"jsonrpc":"2.0","id":2,"method":"eth_gasPrice"}]""".getBytes(UTF_8);
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try (ScriptedServer node = new ScriptedServer((_, _) -> IntNode.valueOf(atTheNode.incrementAndGet()));
+                Upstream upstream = new Upstream(node.url())) {
+            EventLoop loop = loops.next();
+            Backend front = upstream.inFrontOf(this, loop);
+            order = new LedgerAfter(front, loop);
+            answerer = to -> {
+                tip = 4;
+                front.answer(Call.rpc(batch, InetAddress.getLoopbackAddress()), to);
+            };
+
+            loop.execute(() -> await(5));
+
+            Awaitility.await().until(() -> !outcomes.isEmpty());
+            assertThat(outcomes).containsExactly("ahead_of_tip");
+            assertThat(atTheNode).hasValue(0);
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
     @Override
     public void answer(Call call, Recipient recipient) {
         calls++;
+        if (call.isRpc()) {
+            byte[] replies = "[{\"result\":\"0x4\"}]".getBytes(UTF_8);
+            recipient.answered(new TipName(tip, name(tip)), new Answer(Status.OK, ByteBuffer.wrap(replies)));
+            return;
+        }
         boolean passed = ((Route.HasPassed) call.route()).block().height() <= tip;
         recipient.answered(new TipName(tip, name(tip)), (passed ? onChain : Passed.NOT_YET).answer());
     }

@@ -191,7 +191,9 @@ class ExplorerListsTest {
     }
 
     private void assertMerged(Index kind) throws IOException {
-        assertThat(catalog().runs(kind).getFirst().run().last()).as(kind + " is merged").isGreaterThan(50);
+        assertThat(catalog().runs(kind).getFirst().run().last())
+                .as(kind + " is merged")
+                .isGreaterThan(50);
     }
 
     private StoreFleet start(int replicas) throws IOException {
