@@ -341,9 +341,10 @@ class DeepForkIT {
             Launcher.Result result = publishAsExport(left.chain().toList().reversed());
             assertThat(result.status()).as(result.err()).isZero();
         }
+        Block tip = fleet.publishBranch(ledger, left, 20);
 
-        assertThat(publishAsExport(above(shared, grow(shared, 21))).err()).contains("second starting state");
-        assertRight(left);
+        assertThat(publishAsExport(above(shared, grow(shared, 41))).err()).contains("second starting state");
+        assertRight(tip);
     }
 
     private Launcher.Result publishAsExport(List<Block> blocks) throws Exception {

@@ -192,6 +192,10 @@ public final class ArchivedCatalogs {
         return owed;
     }
 
+    public synchronized void owe(Shortfall found) {
+        owed = owed == null ? found : owed.plus(found);
+    }
+
     public synchronized void paid(Shortfall uploaded) {
         owed = uploaded.equals(owed) ? null : owed;
     }
@@ -390,7 +394,7 @@ public final class ArchivedCatalogs {
 
     private synchronized void note(@Nullable Shortfall found) {
         if (found != null && !found.equals(shortfall)) {
-            owed = owed == null ? found : owed.plus(found);
+            owe(found);
         }
         shortfall = found;
     }

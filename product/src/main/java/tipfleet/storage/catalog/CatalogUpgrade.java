@@ -44,7 +44,8 @@ public final class CatalogUpgrade {
         }
         hash = adopted.logHash();
         hashedHeight = adopted.topHeight();
-        if (duties.turn(0) == 0 && catalogs.awaitsLogHash()) {
+        // An imported past alone has no entry to hash.
+        if (duties.turn(0) == 0 && adopted.settledCount() > 0 && catalogs.awaitsLogHash()) {
             catalogs.publish(adopted);
         }
         return TaskStep.IDLE;

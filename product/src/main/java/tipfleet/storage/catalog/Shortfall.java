@@ -1,7 +1,9 @@
 package tipfleet.storage.catalog;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.SizedRun;
@@ -13,8 +15,9 @@ import tipfleet.storage.run.SortedRun;
  * @param archived all that the archive's catalogs say
  * @param blocksBelow the archive may lack the imported blocks below this height
  * @param blocksFrom it may also lack those from this height up
+ * @param isHidden the archive's catalogs say all, but it lacks the runs that {@code archived} leaves out
  */
-public record Shortfall(Catalog known, Catalog archived, long blocksBelow, long blocksFrom) {
+public record Shortfall(Catalog known, Catalog archived, long blocksBelow, long blocksFrom, boolean isHidden) {
     /** Null if nothing is short. {@code namedCount} is the most that a catalog's name claims, whether or not it can be read. */
     static @Nullable Shortfall of(Catalog known, Catalog archived, long namedCount) {
         long sealedTop = namedCount >= known.settledCount() ? known.topHeight() : archived.topHeight();
@@ -22,8 +25,26 @@ public record Shortfall(Catalog known, Catalog archived, long blocksBelow, long 
                 known.withoutDroppedBy(archived),
                 archived,
                 Math.min(known.firstHeight(), archived.lowestHeight()),
-                Math.max(known.firstHeight(), sealedTop + 1));
+                Math.max(known.firstHeight(), sealedTop + 1),
+                false);
         return found.runs().isEmpty() ? null : found;
+    }
+
+    /** The archive lacks those runs of its catalog. Where they are block records, the blocks may have gone with them. */
+    public static Shortfall hiddenBy(Catalog named, List<SortedRun> missing) {
+        long below = 0;
+        long from = Long.MAX_VALUE;
+        for (SortedRun run : missing) {
+            if (run.kind().equals(Indexes.BLOCKS)) {
+                below = run.first() < named.firstHeight() ? named.firstHeight() : below;
+                from = run.last() < named.firstHeight() ? from : Math.min(from, run.first());
+            }
+        }
+        Set<SortedRun> lacking = Set.copyOf(missing);
+        List<SizedRun> there = named.allRuns().stream()
+                .filter(each -> !lacking.contains(each.run()))
+                .toList();
+        return new Shortfall(named, new Catalog(named.salt(), named.first(), named.top(), there), below, from, true);
     }
 
     /** The heights whose blocks the archive may lack: those of an imported past, and the newest. */
@@ -44,7 +65,8 @@ public record Shortfall(Catalog known, Catalog archived, long blocksBelow, long 
                 worse.known,
                 worse.archived,
                 Math.max(blocksBelow, later.blocksBelow),
-                Math.min(blocksFrom, later.blocksFrom));
+                Math.min(blocksFrom, later.blocksFrom),
+                isHidden && later.isHidden);
     }
 
     /** The runs that the archive may lack. */
@@ -58,6 +80,9 @@ public record Shortfall(Catalog known, Catalog archived, long blocksBelow, long 
 
     @Override
     public String toString() {
+        if (isHidden) {
+            return "the archive has lost runs that its catalog names, such as " + runs().getFirst();
+        }
         return "the archive's catalog is behind this replica's, at height %d of %d%s, as when a backup has been put in its place"
                 .formatted(
                         archived.topHeight(),

@@ -41,6 +41,7 @@ import tipfleet.storage.repair.ArchiveScrubber;
 import tipfleet.storage.repair.LogUploader;
 import tipfleet.storage.repair.ParityBackfill;
 import tipfleet.storage.repair.PartRepairs;
+import tipfleet.storage.repair.RunAudit;
 import tipfleet.storage.repair.ShortfallRepair;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
@@ -62,6 +63,7 @@ public final class HistoryJobs {
     private final ArchiveMender mender;
     private final PartRepairs partRepairs;
     private final ArchiveScrubber scrubber;
+    private final RunAudit audit;
     private final ParityBackfill parity;
     private final LogUploader pages;
     private final CatalogUpgrade upgrade;
@@ -109,6 +111,7 @@ public final class HistoryJobs {
                 budget,
                 history.pressure);
         repair = new ShortfallRepair(local, archived, catalogs, files, timing, sealed, mender, scrubber, counters);
+        audit = new RunAudit(archive, archived, catalogs, timing, partRepairs, scrubber);
         parity = new ParityBackfill(archive, catalogs, files, mender, timing);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
         upgrade = new CatalogUpgrade(local, archive, catalogs);
@@ -181,6 +184,7 @@ public final class HistoryJobs {
             refreshCatalog(true);
         }
         TaskStep step = repair.step(catalog(), duties());
+        step = step == TaskStep.IDLE ? audit.step(duties()) : step;
         step = step == TaskStep.IDLE ? collector.step(duties()) : step;
         return step == TaskStep.IDLE ? scrubber.step() : step;
     }

@@ -57,7 +57,6 @@ public final class ArchiveScrubber {
     /** Parity is checked, and added where it lacks, for a usual segment's worth of blocks at a time. */
     private static final int PARITY_BLOCKS = 32;
 
-    private static final int RUNS_LISTED_AT_ONCE = 64;
     private static final int MOST_UNDECIDED = 256;
     private static final int PATIENCES_AFTER_DOUBT = 3;
 
@@ -159,6 +158,11 @@ public final class ArchiveScrubber {
                 block, timing.clock().getAsLong() + timing.patience().toNanos());
     }
 
+    /** Checks its share of that run's parts, blocks and parity before the rest of the pass. */
+    void checkSoon(SortedRun run) {
+        checks(run, catalog.get().shards()).forEach(due::add);
+    }
+
     /** Checks the parity of those heights before the rest of the pass, since their blocks have been uploaded anew. */
     void checkParitySoon(HeightRange heights) {
         parityChecks(heights.first(), heights.last(), _ -> true).forEach(due::add);
@@ -222,20 +226,7 @@ public final class ArchiveScrubber {
     private Iterator<Check> newPass(Catalog sealed, long seed) {
         List<SizedRun> runs = new ArrayList<>(sealed.runs());
         Collections.shuffle(runs, new Random(seed));
-        Stream<Check> listings = runs.stream()
-                .map(SizedRun::run)
-                .filter(run -> hasTurn(run.mark()))
-                .gather(Gatherers.windowFixed(RUNS_LISTED_AT_ONCE))
-                .map(some -> () -> lookForMissing(some));
-        return Stream.concat(listings, runs.stream().flatMap(run -> checks(run.run(), sealed.shards())))
-                .iterator();
-    }
-
-    private long lookForMissing(List<SortedRun> runs) throws IOException {
-        for (SortedRun run : runs) {
-            repairs.lookForMissing(run);
-        }
-        return 0;
+        return runs.stream().flatMap(run -> checks(run.run(), sealed.shards())).iterator();
     }
 
     private Stream<Check> checks(SortedRun run, Shards shards) {

@@ -1,6 +1,7 @@
 package tipfleet.storage.repair;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,10 @@ public final class PartRepairs {
 
     /** Several times what a replica takes to cut one segment's worth, after which it renews its claim. */
     private static final int PATIENCES_PER_CLAIM = 12;
+
+    /** Runs are cut by way of the block records, and bases are merged from runs. */
+    private static final Comparator<Part> INPUTS_FIRST = Comparator.comparing(Part::canRebuild)
+            .thenComparing(part -> part.run().kind().isBase());
 
     /** When the part was first suspected, when to look again, and what another replica's claim said at the last look. */
     private record Wait(long sinceNanos, long dueNanos, Optional<Bytes> claim) {}
@@ -59,7 +64,7 @@ public final class PartRepairs {
     Part takeDue(Duties duties) throws IOException {
         long now = timing.clock().getAsLong();
         long patience = timing.patience().toNanos();
-        for (Part part : archived.takeSuspects()) {
+        for (Part part : archived.takeSuspects().stream().sorted(INPUTS_FIRST).toList()) {
             long turn = Math.min(duties.turn(part), duties.turn(part.run().mark() + part.index()));
             waiting.putIfAbsent(
                     part,

@@ -123,8 +123,13 @@ public final class ShortfallRepair {
                 blocks.cachedHeights().filter(owed::concerns).boxed().toList());
         // Replicas have much the same blocks, and in this way they share the uploads.
         Collections.shuffle(heights);
-        Parallel.map(
-                heights, CALLS_AT_ONCE, height -> count(blocks.checkArchived(blocks.at(height)) == CopyHealth.MENDED));
+        Parallel.forEach(heights, CALLS_AT_ONCE, height -> {
+            BlockInfo block = blocks.at(height);
+            // A lost run alone is too little reason for every replica to read all its blocks back.
+            if (!owed.isHidden() || !blocks.isArchived(block)) {
+                count(blocks.checkArchived(block) == CopyHealth.MENDED);
+            }
+        });
     }
 
     private TaskStep survey() throws IOException {

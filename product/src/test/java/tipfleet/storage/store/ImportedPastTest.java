@@ -339,9 +339,11 @@ class ImportedPastTest {
         assertThat(fleet.catalog().runs(Indexes.TOTALS)).hasSizeLessThan(past.size() / 2);
     }
 
-    @Test
-    void theReplicasUploadThePastIfTheArchiveIsPutBackToBeforeTheImport() throws IOException {
-        start(7, 1, 6);
+    @ParameterizedTest
+    @CsvSource({"6, false", "6, true", "2, true"})
+    void theReplicasUploadThePastIfTheArchiveIsPutBackToBeforeTheImport(int ownBlocks, boolean catalogLandsLate)
+            throws IOException {
+        start(7, 1, ownBlocks);
         fleet.skippedTasks.add("merge");
         fleet.rest();
         List<String> backedUp = fleet.bucket.keys();
@@ -349,7 +351,7 @@ class ImportedPastTest {
         importAndCache();
 
         for (String key : fleet.bucket.keys()) {
-            if (!backedUp.contains(key)) {
+            if (!backedUp.contains(key) && !(catalogLandsLate && key.startsWith("catalogs/"))) {
                 fleet.bucket.delete(key, Archives.TIMEOUT);
             }
         }
@@ -364,6 +366,19 @@ class ImportedPastTest {
                     .as("block %d", block.height())
                     .isTrue();
         }
+    }
+
+    @Test
+    void aPastBelowAFleetThatHasSealedNothingIsNotPublishedOverAndOver() throws IOException {
+        start(7, 1, 2);
+        importAndCache();
+        fleet.rest();
+        fleet.skippedTasks.add("collect");
+        long writes = fleet.bucket.writes();
+
+        fleet.rest();
+
+        assertThat(fleet.bucket.writes()).isEqualTo(writes);
     }
 
     @Test

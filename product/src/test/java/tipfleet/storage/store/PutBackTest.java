@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,47 @@ class PutBackTest {
 
         assertThat(fleet.stores.get(ID).archiveTrouble()).isNull();
         assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    @Test
+    void aCatalogThatLandsJustAfterTheSwapHidesNothingEvenFromTheOnlyReplicaThatHasABlock() throws IOException {
+        fleet.raiseLevel();
+        fleet.start("replica-2");
+        fleet.rest();
+        fleet.skippedTasks.add("refill");
+        Files.delete(fleet.stores.get(ID).path(fleet.chain.get(25).hash()));
+        Files.delete(fleet.stores.get("replica-1").path(fleet.chain.get(25).hash()));
+        String late = new ArchivedCatalogs(fleet.archive).list().getFirst().key();
+        backup.put(late, fleet.bucket.get(late, Archives.TIMEOUT).orElseThrow());
+        putBack();
+        Set<String> alarms = new HashSet<>();
+        fleet.invariants = () -> fleet.stores.values().forEach(store -> alarms.add(store.archiveTrouble()));
+
+        fleet.stuck.add("replica-2");
+        for (int round = 0; round < 6; round++) {
+            fleet.round();
+        }
+        assertThat(alarms).anyMatch(alarm -> alarm != null && alarm.contains("the archive lacks"));
+        fleet.stuck.clear();
+        for (int round = 0; round < 6; round++) {
+            fleet.round();
+        }
+
+        assertThat(fleet.bucket.keys()).containsAll(keysOfFinalBlocks());
+        fleet.rest();
+        assertThat(fleet.bucket.keys()).noneMatch(key -> key.startsWith("missing/"));
+        fleet.stop("replica-2");
+        fleet.skippedTasks.clear();
+        fleet.grow(6);
+        assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    private List<String> keysOfFinalBlocks() {
+        return fleet.log.stream()
+                .filter(entry -> !entry.abandoned())
+                .map(entry ->
+                        ArchiveKeys.block(entry.block().hash(), entry.block().digest()))
+                .toList();
     }
 
     @Test
