@@ -6,22 +6,30 @@ Found by the model checker, when returns and rewinds were added to `RegionsModel
 
 **A first attempt** answered only if the block is on the tip's chain, or finalized. With no marks, that refuses a client for ever after any fork. It also failed when the model's ledger stepped back to an ancestor, but no fleet serves such a step.
 
-**A second** let a block that this fleet had served and abandoned count once its height was final, 16 blocks later. A rewind can return to it after that. The model passed only because its returns had been kept shallow, which a model that reviewed the change noticed.
+**Fix.** A block off the tip's chain counts only once the ledger cannot have it as its head.
 
-**Fix.** A block off the tip's chain counts only once no fleet can have it as its head without an operator: when its height is finalized, or with no marks, is below the 1,000 blocks that a rewind may replace.
-In the model, no answer is then from an earlier turn, with returns as deep as any rewind. Fleets also need no longer hear of two rivals in the same order.
+| The block | It counts |
+| --- | --- |
+| Was served here, and abandoned by a fork or a rewind | When its height is final here, since only a rewind returns deeper |
+| Any other | When its height is finalized, or with no marks, is below the 1,000 blocks that a rewind may replace by itself |
 
-My first version forgot that fronts remember what has passed: a client of A's first turn would have let in one of its second. A verdict on a block that is not decided now holds only for its tip.
+In the model, no answer is then from an earlier turn, with shallow returns and rewinds mixed. Fleets also need no longer hear of two rivals in the same order.
+
+**Still open: a return by a rewind.** The first row trusts that none ends on a block that this fleet has abandoned. The model had passed only because its returns were kept shallow, which a model that reviewed the change noticed.
+We then dropped that row, and the model held with returns as deep as any rewind. But every ordinary fork then locked its clients out until the height was decided: 13 minutes on Ethereum, and 1,000 blocks with no marks.
+No retry lasts so long, so the row came back. No rule between the two is safe, by the argument under "Cost".
+
+My first version forgot that fronts remember what has passed: a client of A's first turn would have let in one of its second. A verdict on a block that is not final now holds only for its tip.
 So most requests with a recent block make one more call.
 
 That check was made on the tip that the response names, so a batch with a passed call, which names none, skipped it. A model that read the fix found that. The gateway now checks the replicas' tip before it asks the upstream node, so no transaction is sent twice.
 
 The parent of the fleet's first block counts as an ancestor. Of older blocks the fleet knows nothing, and they may be a deep fork's.
 
-**Cost, which stays a known issue.** After any fork, a client that names an abandoned block is refused until its height is decided, even at the fleet that served it. It was answered at once. No safe rule can do better with this header: the fleet at B has the same state,
+**Cost, which stays a known issue.** After any fork, a client that names an abandoned block is refused for about 16 blocks, even at the fleet that served it. It was answered at once. No safe rule can do better with this header: the fleet at B has the same state,
 and gets the same request, whether or not another fleet has served a return to A. A header that also named the fleet would spare clients that have not moved; they can leave it out instead.
 
 **What no rule can fix.** Suppose that a fleet answers a client whose block X is off its chain. Nothing in that fleet differs if, a moment earlier, another was rewound to a branch that ends at X. So a rule either refuses such a client for ever,
 or trusts some bound on rewinds. An operator can pass any bound, so that is a stated limit. `REWINDS_OF_ANY_DEPTH` shows it in the model.
 
-**Tests.** `RegionsModelTest`, where the three old rules are planted flaws; `LedgerAfterTest`; `PassedBlocksTest`; `RegionsIT`.
+**Tests.** `RegionsModelTest`, where both old rules are planted flaws, and the deep return is expected to fail; `LedgerAfterTest`; `PassedBlocksTest`; `RegionsIT`.

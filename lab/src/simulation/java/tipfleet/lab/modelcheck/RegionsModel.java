@@ -26,7 +26,6 @@ record RegionsModel(
         ANY_HEARD_HEAD_COUNTS,
         FINAL_HEIGHT_OFF_BY_ONE,
         LEFT_BLOCK_COUNTS,
-        FINAL_LEFT_BLOCK_COUNTS,
         FINAL_HEIGHT_DECIDES
     }
 
@@ -40,6 +39,8 @@ record RegionsModel(
         /** Deeper forks that need no operator, whose branches may be shorter. */
         REWINDS,
         REWINDS_AND_RETURNS,
+        /** Those, and returns by a rewind. */
+        DEEP_RETURNS,
         /** With an operator's permit. */
         REWINDS_OF_ANY_DEPTH,
         REWINDS_THAT_END_HIGHER,
@@ -130,6 +131,10 @@ record RegionsModel(
                 case STEPS_BACK -> depth <= WINDOW && block != heads.getLast();
                 case REWINDS -> isNew && depth <= UNATTENDED_DEPTH;
                 case REWINDS_AND_RETURNS ->
+                    (isNew || block == earlier)
+                            && depth <= (heads.contains(block) ? WINDOW : UNATTENDED_DEPTH)
+                            && block != heads.getLast();
+                case DEEP_RETURNS ->
                     (isNew || block == earlier) && depth <= UNATTENDED_DEPTH && block != heads.getLast();
                 case REWINDS_OF_ANY_DEPTH -> isNew;
                 case REWINDS_THAT_END_HIGHER -> isNew && (depth <= WINDOW || height(block) > height(earlier));
@@ -167,8 +172,7 @@ record RegionsModel(
         boolean decided =
                 setup.moves() == Moves.REWINDS_ABOVE_A_MARK ? isFinal : height(seen) <= height(tip) - UNATTENDED_DEPTH;
         return switch (setup.flaw()) {
-            case NONE -> isOnChain(seen, tip) || decided;
-            case FINAL_LEFT_BLOCK_COUNTS -> isOnChain(seen, tip) || (passed && isFinal) || decided;
+            case NONE -> isOnChain(seen, tip) || (passed && isFinal) || decided;
             case LEFT_BLOCK_COUNTS -> passed || decided;
             case FINAL_HEIGHT_DECIDES -> isOnChain(seen, tip) || isFinal;
             case HEIGHT_AT_LEAST -> height(tip) >= height(seen);

@@ -29,6 +29,12 @@ class RegionsModelTest {
     }
 
     @Test
+    void aClientKeepsItsOrderThroughAReturnByARewind() {
+        KnownIssue.shows(() -> check(
+                new RegionsModel.Setup(Flaw.NONE, Moves.DEEP_RETURNS, Claim.NO_EARLIER_TURN, 6, 4), true));
+    }
+
+    @Test
     void aClientKeepsItsOrderThroughARewindThatNeedsAnOperator() {
         KnownIssue.shows(() -> check(
                 new RegionsModel.Setup(Flaw.NONE, Moves.REWINDS_OF_ANY_DEPTH, Claim.NO_EARLIER_TURN, 6, 3), true));
@@ -40,8 +46,6 @@ class RegionsModelTest {
         check(
                 switch (flaw) {
                     case LEFT_BLOCK_COUNTS -> new RegionsModel.Setup(flaw, Moves.RETURNS, Claim.NO_EARLIER_TURN, 5, 5);
-                    case FINAL_LEFT_BLOCK_COUNTS ->
-                        new RegionsModel.Setup(flaw, Moves.REWINDS_AND_RETURNS, Claim.NO_EARLIER_TURN, 6, 4);
                     case FINAL_HEIGHT_DECIDES ->
                         new RegionsModel.Setup(flaw, Moves.REWINDS, Claim.NOT_BEFORE_IT_JOINED, 5, 5);
                     default ->

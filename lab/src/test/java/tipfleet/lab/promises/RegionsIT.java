@@ -85,10 +85,9 @@ class RegionsIT {
 
         west.publishAndAwaitTip(head);
         assertAnswered(name(head), head);
-        // The other fleet may have returned to it by a rewind.
-        extendBoth(20);
+        extendBoth(16);
         assertRefused(abandoned);
-        finalizeBoth(longer.height());
+        extendBoth(1);
         assertAnswered(abandoned, head);
     }
 

@@ -82,6 +82,10 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
         BlockHeader first = block.height() == chain.firstHeight() - 1 ? chain.block(chain.firstHeight()) : null;
         boolean isAncestor =
                 first == null ? block.isOnChain(chain) : first.parent().equals(block.hash());
-        return isAncestor ? Passed.AT_THIS_TIP : Passed.NOT_YET;
+        boolean isOld = PassedBlocks.isBeyondReturn(block.height(), at.tip());
+        if (isAncestor) {
+            return isOld ? Passed.FOR_GOOD : Passed.AT_THIS_TIP;
+        }
+        return isOld && chain.hasSettled(block.hash()) ? Passed.FOR_GOOD : Passed.NOT_YET;
     }
 }

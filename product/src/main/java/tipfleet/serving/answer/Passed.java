@@ -7,7 +7,7 @@ import tipfleet.serving.api.Status;
 /** What a replica says to {@link Call#hasPassed}. */
 public enum Passed {
     NOT_YET,
-    /** The block is on the chain, but a fork or a rewind may take it off. */
+    /** The block is on the chain, but a fork may take it off. */
     AT_THIS_TIP,
     /** Until the generation ends. */
     FOR_GOOD;

@@ -21,7 +21,7 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.query.BlockName;
 
 /**
- * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A decided block is
+ * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A final block is
  * checked once in a generation. A newer one may leave the chain, so its check holds for one tip. One event loop owns it.
  */
 final class LedgerAfter {
