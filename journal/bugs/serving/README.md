@@ -83,6 +83,7 @@
 - [Streams and subscriptions failed at heights with 19 digits](stream-fails-at-19-digit-height.md)
 - [A stream opened after a block that was not served yet called that block abandoned](stream-false-fork.md)
 - [After a partial return, a stream hid that finalized blocks were undone](stream-hides-undone-finality.md)
+- [One plain fork made a stream hide undone finality again](fork-hides-undone-finality.md)
 - [Streams misnamed two kinds of fork](streams-misname-forks.md)
 - [A logs subscription could not cross a fork that only the archive had](subscription-stalls-on-archived-fork.md)
 - [A logs subscription never recovered from a deep fork of full-size blocks](subscription-stuck-after-deep-fork.md)
@@ -92,5 +93,6 @@
 - [Queries did not give way to imports under a quota, and gave way to a lost block for ever](imports-ignore-the-quota.md)
 - [A request could wait for proofs of the tip past its deadline](proof-outlasts-the-deadline.md)
 - [One refusal of a shared turn became a call for every client](streams-multiply-an-overload.md)
+- [Streams ended because the client whose turn they shared was greedy](shared-turn-waits-behind-greedy-client.md)
 - [HAProxy hid a lost ledger, and nginx refused Etherscan's requests in the wrong form](balancers-hide-refusals.md)
 - [The example of the deposit recipe left out two of its steps](deposit-example-skips-steps.md)

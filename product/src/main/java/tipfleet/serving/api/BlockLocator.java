@@ -75,12 +75,12 @@ public record BlockLocator(List<BlockName> newestFirst) {
                 return false;
             }
             BlockName first = new BlockName(rewind.base().block().height() + 1, rewind.firstGivenUp());
-            BlockName oldest = abandoned.getLast();
+            Chain chain = at.chain().get();
             return abandoned.contains(first)
-                    || (first.height() < oldest.height()
-                            && oldest.height() <= finalized
-                            && first.isOnChain(at.snapshot())
-                            && !wasLeftByPlainFork(oldest, at.chain().get()));
+                    || (abandoned.stream()
+                                    .filter(block -> first.height() < block.height() && block.height() <= finalized)
+                                    .anyMatch(block -> !wasLeftByPlainFork(block, chain))
+                            && first.isOnChain(at.snapshot()));
         }
 
         private static boolean wasLeftByPlainFork(BlockName block, Chain chain) {

@@ -32,6 +32,9 @@ public final class SharedTurns {
     /** In a real overload every name is refused, and thousands of streams must not add a call each. */
     private static final int MOST_REPEATS = 8;
 
+    private static final Set<String> WAITED_TOO_LONG =
+            Set.of(Refusals.TOO_SLOW.code(), Refusals.NO_HISTORY.code(), Refusals.NO_REPLICA.code());
+
     private record Key(Object question, String position) {}
 
     private record Member(Call call, Recipient recipient) {}
@@ -82,7 +85,7 @@ public final class SharedTurns {
         /** The call took one client's share, which may be used up. So it is made again in a few others' names, and once more if there are no others. */
         @Override
         public void refused(Refused refused) {
-            if (refused.code().equals(Refusals.OVERLOADED.code())
+            if (mayBeThePayers(refused)
                     && payer < members.size()
                     && refusedClients.size() < MOST_REPEATS
                     && System.nanoTime() - members.getFirst().call().deadline().cheapNanos() < 0) {
@@ -97,6 +100,14 @@ public final class SharedTurns {
             } else {
                 members.forEach(member -> member.recipient().refused(refused));
             }
+        }
+
+        /** A call that waits behind its client's others can be refused for the time that this took, by whichever part was waiting. */
+        private boolean mayBeThePayers(Refused refused) {
+            InetAddress first = members.getFirst().call().client();
+            return refused.code().equals(Refusals.OVERLOADED.code())
+                    || (WAITED_TOO_LONG.contains(refused.code())
+                            && members.stream().anyMatch(member -> !member.call().client().equals(first)));
         }
 
         private void answerFrom(int first, @Nullable TipName tip, Answer answer) {

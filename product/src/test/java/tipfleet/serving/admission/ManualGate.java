@@ -97,6 +97,14 @@ public final class ManualGate implements TipGate {
         known = Mappers.JSON.treeToValue(chain, Chain.class);
     }
 
+    /** After {@link #rewoundPast}: the chain remembers that a plain fork has abandoned that block. */
+    public void abandonedByFork(Block block) {
+        ObjectNode chain = Mappers.JSON.valueToTree(known);
+        Settled entry = new Settled(1, new BlockInfo(block.header(), 0, block.hash()), true);
+        chain.put("settledCount", 2).set("recentSettled", Mappers.JSON.valueToTree(List.of(entry)));
+        known = Mappers.JSON.treeToValue(chain, Chain.class);
+    }
+
     /** Makes that block the chain's head, which is not served yet. */
     public void awaits(Block head) {
         known = Chain.EMPTY.apply(

@@ -139,6 +139,22 @@ class StreamTest {
         assertThat(openAt("/v1/stream?blocks=all&after=" + left).event()).containsEntry("event", event);
     }
 
+    /** The ledger returns as far as block 30, which a plain fork then takes. */
+    @ParameterizedTest
+    @CsvSource({"30,fork", "31,lost", "60,lost"})
+    void aPlainForkBelowThemDoesNotHideThat(int clientsHeight, String event) throws IOException {
+        Block[] old = Sample.longChain(1, 100);
+        replica.gate.moveTo(old);
+        replica.gate.rewoundPast(old[2], 50);
+        List<Block> kept = Stream.of(old).filter(block -> block.height() < 30).toList();
+        replica.gate.abandonedByFork(old[kept.size()]);
+        Block rival = Sample.block(30, 2, kept.getLast().hash(), 0, 0);
+        moveTo(Stream.concat(kept.stream(), Stream.of(rival)).toArray(Block[]::new));
+        BlockName left = BlockName.of(old[kept.size() + clientsHeight - 30].header());
+
+        assertThat(openAt("/v1/stream?blocks=all&after=" + left).event()).containsEntry("event", event);
+    }
+
     @Test
     void aForkOfBlockZeroIsNotTooOldAndTheWholeNewBranchFollows() throws IOException {
         moveTo(Sample.block(0, 1, Sample.hash(0), 0, 0));

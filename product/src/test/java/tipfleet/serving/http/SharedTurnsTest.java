@@ -88,6 +88,24 @@ class SharedTurnsTest implements Backend, Recipient {
     }
 
     @Test
+    void aTurnThatWaitedBehindItsFirstClientsOtherCallsIsAskedForInAnothersName() {
+        for (Refused refused : List.of(Refusals.TOO_SLOW, Refusals.NO_HISTORY, Refusals.NO_REPLICA)) {
+            for (String address : List.of("192.0.2.1", "192.0.2.2")) {
+                client = InetAddress.ofLiteral(address);
+                ask(false, "9");
+            }
+            runLoop();
+
+            calls.removeFirst().refused(refused);
+            runLoop();
+
+            assertThat(heard).isEmpty();
+            assertThat(payers).endsWith("192.0.2.1", "192.0.2.2");
+            calls.clear();
+        }
+    }
+
+    @Test
     void aCrowdOfClientsMakesFewCallsInAnOverload() {
         for (int i = 0; i < 250; i++) {
             client = InetAddress.ofLiteral("192.0.2." + i);
