@@ -21,10 +21,12 @@ Publishing every account instead would take 40,000 calls for each such block. A 
 Anvil paid 9 wei, and both tracers, which run on the parent's saved state, said 5 and agreed with each other. No release had this. Only `trace_transaction` gives the calls as they were mined, so before the follower takes
 balances from the prestate trace, it now requires the same payments from both (`MinedTraces`). That is one more call for each transaction of such a block.
 
-**What remains.** The follower stops at that block and says so. The state on which the transaction ran is kept nowhere, so nothing could check the mined calls, and after a further edit the state that they left is gone too.
+**That fix stopped the follower** at such a block. It now publishes the mined calls with every account as that block left it, which the header's root confirms. So that block shows the edit itself.
 
-**Tests.** `LyingNodeIT.anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext`, `anEditThatChangesWhatAContractPaysWhileItIsMinedGivesNoFalseTransfer` and `anEditAfterABlockLeavesItsPaymentsAsTheyWere`.
-`anEditThatChangesWhatAContractPaysWhileItIsMinedIsPassed` is expected to fail.
+**What remains.** After a further edit, the state that the block left is kept nowhere, and the follower stops and says so. It also stops if the edit changed only the gas, since it cannot tell that from a node whose traces are wrong.
+
+**Tests.** `LyingNodeIT.anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext`, `anEditThatChangesWhatAContractPaysWhileItIsMinedIsPublishedWithThePaymentAsItWasMined` and `anEditAfterABlockLeavesItsPaymentsAsTheyWere`.
+`suchABlockIsPassedIfItsOwnStateHasBeenEditedToo` is expected to fail.
 
 **An untried way to save the proofs.** The follower could keep every leaf of anvil's trie, update the named ones with `eth_getAccount`, which builds no state trie, and compare its own root with the header's.
 That call does not tell an empty account from an absent one, so the proofs would have to stay as a second path.

@@ -17,7 +17,7 @@ report a failed CREATE, and give a SELFDESTRUCT as a repeat of the running call.
 
 **Cost.** The script is slow, since it sees every step. It has run on anvil, and was only read against geth's `eth/tracers/js/goja.go`.
 
-**What remains.** A node that gives neither trace within 120 s stops the follower, which logs the transaction and how each tracer failed. Nothing else lists a transaction's payments: the prestate differences give only net
+**What remains.** The script, being the last resort, had 120 s like the rest, and now has an hour (`CallPatienceTest`). A node that gives neither trace in its time stops the follower, which logs the transaction and how each tracer failed. Nothing else lists a transaction's payments: the prestate differences give only net
 changes, so `transfers` could be wrong, and the opcode logger prints the whole stack at every step.
 
 **Tests.** `LyingNodeIT.aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPaymentsByEitherTracer` and `theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer`, and

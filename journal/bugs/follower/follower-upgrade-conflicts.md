@@ -12,5 +12,6 @@ To post only the children of staged blocks would pass any content, but cannot re
 **Cost.** One more post for each such block.
 
 **What remains.** A block to which 0.5.0 gave other accounts or transfers conflicts still, as after an edit on anvil or a SELFDESTRUCT that it dropped. To pass it, this release would have to keep those mistakes. The follower of 0.5.0 can post it.
+Two other ways were weighed. Building on the staged content would serve balances that this follower knows to be wrong. Replacing it would give one hash two contents, while a replica that is away may still hold the first (P1).
 
 **Tests.** `FollowerUpgradeIT`. Its `aStagedBlockThatLacksAnAccountIsPassed` is expected to fail.

@@ -13,9 +13,13 @@ My first fix stopped there. But two false repeats that cancel out within one tra
 with several is traced again, with [the script](big-trace-stops-follower.md) that reads each SELFDESTRUCT from the steps.
 
 At first such a pair was believed if the node ran no scripts, which stored two payments that were never made. The follower now stops there and says why. It needs the script only
-where one payer has a part in two repeats; otherwise each payer's balance tells. The opcode logger would be a third witness, but anvil's is empty by default.
+where one payer has a part in two repeats; otherwise each payer's balance tells.
 
-**Cost.** Anyone can send such a transaction, and so stop a follower none of whose nodes runs JavaScript tracers, even if their call tracer is sound.
+**The stop.** Anyone can send such a transaction, and it stopped a follower none of whose nodes runs JavaScript tracers. The default tracer is now the second witness (`StepLog`): the top of the stack at each SELFDESTRUCT names its heir.
+It has run on anvil, and on no geth.
 
-**Tests.** `LyingNodeIT.trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart`, `echoesThatMayCancelOutGiveNoBlockIfTheNodeRunsNoScripts` and
+**What remains.** A node that gives neither, or a transaction whose steps' stacks exceed the limit on a reply. We considered a test call that shows whether a node's call tracer echoes at all. But a provider may give the test and the trace to
+nodes of two kinds, and a false payment would then be stored for good.
+
+**Tests.** `LyingNodeIT.trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart`, `withoutScriptsTheStepsTellWhetherSelfDestructsThatCancelOutHappened` and
 `anEchoAndATrueSelfDestructOfOtherPayersInOneTransactionNeedNoScript`.

@@ -293,12 +293,49 @@ class LyingNodeIT {
         assertThat(readHead().transactions().getFirst().transfers()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutScriptsTheStepsTellWhetherSelfDestructsThatCancelOutHappened(boolean happened) throws Exception {
+        start("--steps-tracing");
+        Address failing = new Address(0, 0, 0xfa);
+        Address undone = new Address(0, 0, 0xfb);
+        install(
+                ONE,
+                Evm.RETURN_IF_PAID + Evm.payOneWei(OTHER) + (happened ? Evm.selfDestruct(OTHER) : Evm.DESTROY_SELF),
+                2);
+        install(
+                OTHER,
+                Evm.RETURN_IF_PAID + Evm.payOneWei(ONE) + (happened ? Evm.selfDestruct(ONE) : Evm.DESTROY_SELF),
+                0);
+        install(SELFISH, Evm.DESTROY_SELF, 1);
+        install(GENEROUS, Evm.selfDestruct(PAYEE), 1);
+        install(undone, Evm.call(GENEROUS) + Evm.REVERT, 0);
+        // With an empty stack.
+        install(failing, "ff", 1);
+        anvil.mine();
+        String others = Evm.call(undone) + Evm.call(SELFISH) + Evm.createChild(Evm.DESTROY_SELF);
+        String code = others + Evm.call(ONE) + Evm.call(OTHER) + others + Evm.call(failing);
+        anvil.send(Map.of("data", "0x" + code, "value", "0x5", "gas", "0x1000000"));
+        anvil.mine();
+        Block byScript = readHead();
+        refuse(tracer -> tracer.startsWith("{"));
+
+        assertThat(readHead()).isEqualTo(byScript);
+        assertThat(byScript.transactions().getFirst().transfers())
+                .filteredOn(transfer -> List.of(ONE, OTHER).contains(transfer.from()))
+                .hasSize(happened ? 4 : 2);
+    }
+
+    /** Anvil logs no steps unless it is told to. */
     @Test
-    void echoesThatMayCancelOutGiveNoBlockIfTheNodeRunsNoScripts() throws Exception {
+    void echoesThatMayCancelOutArePassedIfTheNodeRunsNoScriptsAndLogsNoSteps() throws Exception {
         mineEchoesThatCancelOut();
         refuse(tracer -> tracer.startsWith("{"));
 
-        assertThatThrownBy(this::readHead).hasMessageContaining("needs a node that runs JavaScript tracers");
+        Throwable stop = catchThrowable(this::readHead);
+
+        assertThat(stop).hasMessageContainingAll("neither by a JavaScript tracer", "nor by its steps");
+        KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
     @Test
@@ -474,24 +511,30 @@ class LyingNodeIT {
         assertThat(readHead()).as("after a restart").isEqualTo(next);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anEditThatChangesWhatAContractPaysWhileItIsMinedGivesNoFalseTransfer(boolean editedAgain) throws Exception {
+    @Test
+    void anEditThatChangesWhatAContractPaysWhileItIsMinedIsPublishedWithThePaymentAsItWasMined() throws Exception {
         mineDuringEditOfAPayer();
-        if (editedAgain) {
-            anvil.call("anvil_setBalance", OTHER.toString(), "0x1");
-        }
 
-        assertThatThrownBy(this::readHead).hasMessageContaining("changed what transaction");
+        Block raced = readHead();
+
+        assertThat(raced.transactions().getFirst().transfers())
+                .containsExactly(new Transfer(null, ONE, PAYEE, Amount.of(9)));
+        assertThat(raced.accounts()).contains(new Account(PAYEE, Amount.of(9), 0), Account.unknown(ONE));
+        anvil.mine();
+        assertThat(new BranchReader(client, PUBLIC_CHAIN, rules, stateCheck).read(raced.hash()))
+                .as("read again later")
+                .isEqualTo(raced);
+        assertNodeAgrees(readHead());
     }
 
     @Test
-    void anEditThatChangesWhatAContractPaysWhileItIsMinedIsPassed() throws Exception {
+    void suchABlockIsPassedIfItsOwnStateHasBeenEditedToo() throws Exception {
         mineDuringEditOfAPayer();
+        anvil.call("anvil_setBalance", OTHER.toString(), "0x1");
 
         Throwable stop = catchThrowable(this::readHead);
 
-        assertThat(stop).hasMessageContaining("changed what transaction");
+        assertThat(stop).hasMessageContaining("changed what its transactions paid");
         KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 

@@ -30,8 +30,8 @@ class RegionsModelTest {
 
     @Test
     void aClientKeepsItsOrderThroughAReturnByARewind() {
-        KnownIssue.shows(() -> check(
-                new RegionsModel.Setup(Flaw.NONE, Moves.DEEP_RETURNS, Claim.NO_EARLIER_TURN, 6, 4), true));
+        KnownIssue.shows(
+                () -> check(new RegionsModel.Setup(Flaw.NONE, Moves.DEEP_RETURNS, Claim.NO_EARLIER_TURN, 6, 4), true));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.follow.ChangedAccounts.Explained;
 import tipfleet.ingest.follow.TrieComparison.Outcome;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -89,6 +90,20 @@ final class AnvilEdits {
         return unlessReverted(block.header(), () -> withAllAccounts(block)).orElseThrow(() -> reverted(block.header()));
     }
 
+    /**
+     * For a block whose payments an edit changed while it was mined. No state that anvil keeps explains them, so only the block's own
+     * can give its accounts, and only while that is as it was mined.
+     */
+    Explained asMined(BlockHeader block, List<CallTrace> calls) throws InterruptedException {
+        Map<Address, Account> accounts = accountsAt(block.hash());
+        if (calls.stream().anyMatch(trace -> !trace.doubtful().isEmpty()) || isEdited(block.hash())) {
+            throw new NodeException("an edit of anvil's state while block " + block
+                    + " was mined changed what its transactions paid, and anvil keeps no state that explains it."
+                    + " Roll that block back");
+        }
+        return new Explained(calls, List.copyOf(accounts.values()));
+    }
+
     static NodeException reverted(BlockHeader block) {
         return new NodeException("anvil reverted to a snapshot while block " + block.height() + " was being read");
     }
@@ -136,10 +151,15 @@ final class AnvilEdits {
 
     private Block withAllAccounts(Block block) throws InterruptedException {
         // The block's own state may have been edited since, and that edit may yet be reverted.
-        Map<Address, Account> accounts = AnvilState.listed(block.parent(), client);
-        absent(accounts, block.parent()).forEach(accounts::remove);
+        Map<Address, Account> accounts = accountsAt(block.parent());
         block.accounts().forEach(account -> accounts.put(account.address(), account));
         return StartState.withAccounts(block, List.copyOf(accounts.values()));
+    }
+
+    private Map<Address, Account> accountsAt(Hash block) throws InterruptedException {
+        Map<Address, Account> accounts = AnvilState.listed(block, client);
+        absent(accounts, block).forEach(accounts::remove);
+        return accounts;
     }
 
     /**

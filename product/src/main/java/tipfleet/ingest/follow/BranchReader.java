@@ -174,17 +174,19 @@ final class BranchReader {
         }
         Map<AccountAt, Account> traced = changes.asTraced(answers);
         boolean edited = edits.isEdited(changes.block().summary().hash());
-        if (edited && !traced.equals(answers)) {
-            MinedTraces.requireSamePayments(changes.traced(), client);
-        }
-        try {
-            return changes.explain(edited ? traced : answers, node);
-        } catch (NodeException doesNotAddUp) {
-            if (!edited) {
-                MinedTraces.requireSamePayments(changes.traced(), client);
+        Optional<List<CallTrace>> mined = edited && !traced.equals(answers)
+                ? MinedTraces.ifDifferent(changes.traced(), client)
+                : Optional.empty();
+        if (mined.isEmpty()) {
+            try {
+                return changes.explain(edited ? traced : answers, node);
+            } catch (NodeException doesNotAddUp) {
+                mined = edited ? mined : MinedTraces.ifDifferent(changes.traced(), client);
             }
-            return changes.explain(edited ? answers : traced, node);
         }
+        return mined.isEmpty()
+                ? changes.explain(edited ? answers : traced, node)
+                : edits.asMined(changes.block().summary(), mined.get());
     }
 
     private List<CheckedBlock> checked(List<Hash> hashes, List<NodeException> failedChecks)

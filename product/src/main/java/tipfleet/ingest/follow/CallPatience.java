@@ -21,6 +21,9 @@ final class CallPatience {
     /** The poll of the head is all that is sent to a node that hangs, so this is how soon its return is noticed. */
     private static final long LONGEST_POLL_MILLIS = 8_000;
 
+    /** The script is the last way to trace a transaction, and sees each of its steps. Only the gas bounds those. */
+    static final long LONGEST_SCRIPT_MILLIS = 3_600_000;
+
     private static final int REMEMBERED = 256;
 
     private record Overdue(long millis, int calls) {}
@@ -43,8 +46,9 @@ final class CallPatience {
     }
 
     synchronized void answered(List<RpcCall> request, Duration took) {
-        long millis = Math.min(4 * took.toMillis(), LONGEST_MILLIS);
-        usualMillis.put(kind(request), Math.max(SHORTEST_MILLIS, Math.max(millis, usual(request) * 9 / 10)));
+        long millis = Math.min(4 * took.toMillis(), Math.max(LONGEST_MILLIS, longestMillis(request.getFirst())));
+        usualMillis.put(
+                kind(request), Math.clamp(Math.max(millis, usual(request) * 9 / 10), SHORTEST_MILLIS, LONGEST_MILLIS));
         // The round may yet fail, and the next will then send this request again.
         overdue.computeIfPresent(
                 request.getFirst(),
@@ -54,7 +58,7 @@ final class CallPatience {
     /** Returns whether another try will be given more time, or fewer calls. */
     synchronized boolean timedOut(List<RpcCall> request, Duration waited) {
         RpcCall first = request.getFirst();
-        long longest = isPoll(first) ? LONGEST_POLL_MILLIS : LONGEST_MILLIS;
+        long longest = longestMillis(first);
         overdue.putLast(first, new Overdue(Math.min(2 * waited.toMillis(), longest), Math.ceilDiv(request.size(), 2)));
         if (overdue.size() > REMEMBERED) {
             overdue.pollFirstEntry();
@@ -66,8 +70,11 @@ final class CallPatience {
         return usualMillis.getOrDefault(kind(request), SHORTEST_MILLIS);
     }
 
-    private static boolean isPoll(RpcCall call) {
-        return EthereumNode.POLL.contains(call);
+    private static long longestMillis(RpcCall call) {
+        if (EthereumNode.POLL.contains(call)) {
+            return LONGEST_POLL_MILLIS;
+        }
+        return Tracers.runsScript(call) ? LONGEST_SCRIPT_MILLIS : LONGEST_MILLIS;
     }
 
     private static List<String> kind(List<RpcCall> request) {

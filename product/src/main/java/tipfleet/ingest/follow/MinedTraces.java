@@ -3,6 +3,7 @@ package tipfleet.ingest.follow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tools.jackson.databind.JsonNode;
@@ -18,21 +19,21 @@ final class MinedTraces {
 
     private MinedTraces() {}
 
-    /** Throws a {@link NodeException} unless the block's contracts made the payments that the call tracer gives. */
-    static void requireSamePayments(TracedBlock traced, NodeClient client) throws InterruptedException {
+    /** The calls as they were mined, if the block's contracts made other payments than the call tracer gives. */
+    static Optional<List<CallTrace>> ifDifferent(TracedBlock traced, NodeClient client) throws InterruptedException {
         List<CheckedTransaction> transactions = traced.block().transactions();
+        List<CallTrace> asMined = new ArrayList<>();
+        boolean differs = false;
         for (int i = 0; i < transactions.size(); i++) {
             CheckedTransaction transaction = transactions.get(i);
             JsonNode mined = client.callWithout(
                     UNREAD, RpcCall.of("trace_transaction", transaction.hash().toString()));
-            CallTrace again = CallTrace.of(transaction, traced.topCalls().get(i));
-            if (!CallTrace.of(transaction, topCall(mined)).payments().equals(again.payments())) {
-                throw new NodeException(
-                        "an edit of anvil's state while block " + traced.block().summary()
-                                + " was mined changed what transaction " + transaction.hash()
-                                + " paid, and anvil keeps no state that explains it. Roll that block back");
-            }
+            asMined.add(CallTrace.of(transaction, topCall(mined)));
+            differs |= !asMined.getLast()
+                    .payments()
+                    .equals(CallTrace.of(transaction, traced.topCalls().get(i)).payments());
         }
+        return differs ? Optional.of(asMined) : Optional.empty();
     }
 
     /** In the call tracer's form. The list has each call after its caller, and its depth is the length of its address. */

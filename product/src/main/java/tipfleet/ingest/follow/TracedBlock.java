@@ -27,7 +27,7 @@ record TracedBlock(CheckedBlock block, List<JsonNode> topCalls, List<StateDiff> 
                 .filter(i -> Echoes.mayHideEachOther(first.get(i), block.header()))
                 .boxed()
                 .toList();
-        List<CallTrace> asTraced = unclear.isEmpty() ? first : calls(tracers.byScript(traced, unclear));
+        List<CallTrace> asTraced = unclear.isEmpty() ? first : calls(tracers.withoutDoubts(traced, unclear));
         List<CallTrace> likeliest = IntStream.range(0, transactions.size())
                 .mapToObj(i -> Echoes.removed(asTraced.get(i), transactions.get(i), block.header(), diffs.get(i)))
                 .toList();

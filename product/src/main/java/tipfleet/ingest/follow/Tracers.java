@@ -38,7 +38,10 @@ final class Tracers {
     private static final Map<String, Object> STATE_DIFFS = prestate(true);
     private static final Map<String, Object> READS = prestate(false);
     private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer", "timeout", TIMEOUT);
-    private static final Map<String, Object> PAYMENTS = Map.of("tracer", script(), "timeout", TIMEOUT);
+    static final Map<String, Object> PAYMENTS =
+            Map.of("tracer", script(), "timeout", CallPatience.LONGEST_SCRIPT_MILLIS + "ms");
+
+    private static final String BY_CALLS = "by the call tracer";
 
     /** Of a call in a trace. */
     private static final Set<String> UNREAD = Set.of("input", "output", "revertReason", "gas", "gasUsed");
@@ -57,6 +60,10 @@ final class Tracers {
 
     Tracers(NodeClient client) {
         this.client = client;
+    }
+
+    static boolean runsScript(RpcCall call) {
+        return call.params() instanceof List<?> params && params.contains(PAYMENTS);
     }
 
     void requireMethod(Hash anyBlock) throws InterruptedException {
@@ -86,22 +93,20 @@ final class Tracers {
         return traced;
     }
 
-    /** Traces the transactions at those places again with the script, whose SELFDESTRUCTs are certain. */
-    Traced byScript(Traced traced, List<Integer> places) throws InterruptedException {
+    /** Traces the transactions at those places again, in a way that makes their SELFDESTRUCTs certain. */
+    Traced withoutDoubts(Traced traced, List<Integer> places) throws InterruptedException {
         List<JsonNode> topCalls = new ArrayList<>(traced.topCalls());
-        try {
-            for (int place : places) {
-                topCalls.set(
-                        place,
-                        ofTransaction(traced.block().transactions().get(place).hash(), PAYMENTS));
-            }
-        } catch (NodeBusyException e) {
-            throw e;
-        } catch (NodeException e) {
-            throw new NodeException(
-                    traced.block().summary() + " has SELFDESTRUCT payments that the call tracer may have made up, and"
-                            + " no balance tells. It needs a node that runs JavaScript tracers: " + e.getMessage(),
-                    e);
+        for (int place : places) {
+            Hash hash = traced.block().transactions().get(place).hash();
+            JsonNode doubtful = topCalls.get(place);
+            topCalls.set(
+                    place,
+                    either(
+                            hash,
+                            "by a JavaScript tracer, since the call tracer may have made up SELFDESTRUCTs",
+                            () -> ofTransaction(hash, PAYMENTS),
+                            "by its steps",
+                            () -> StepLog.confirmed(doubtful, hash, client, TIMEOUT)));
         }
         return new Traced(traced.block(), topCalls, traced.diffs());
     }
@@ -140,8 +145,8 @@ final class Tracers {
     private Traced alone(CheckedBlock block) throws InterruptedException {
         Hash hash = block.summary().hash();
         List<JsonNode> diffs = results(block, ask(ofBlock(hash, STATE_DIFFS)));
-        List<JsonNode> topCalls =
-                either(hash, () -> completed(block, ask(ofBlock(hash, CALLS))), "for each transaction", () -> {
+        List<JsonNode> topCalls = either(
+                hash, BY_CALLS, () -> completed(block, ask(ofBlock(hash, CALLS))), "for each transaction", () -> {
                     List<JsonNode> each = new ArrayList<>();
                     for (CheckedTransaction transaction : block.transactions()) {
                         each.add(topCall(transaction.hash()));
@@ -164,13 +169,15 @@ final class Tracers {
     private JsonNode topCall(Hash transaction) throws InterruptedException {
         return either(
                 transaction,
+                BY_CALLS,
                 () -> ofTransaction(transaction, CALLS),
                 "by a JavaScript tracer",
                 () -> ofTransaction(transaction, PAYMENTS));
     }
 
     /** Tries both ways, beginning with the usual one unless that has failed before. */
-    private <T> T either(Hash subject, Way<T> usual, String otherName, Way<T> other) throws InterruptedException {
+    private <T> T either(Hash subject, String usualName, Way<T> usual, String otherName, Way<T> other)
+            throws InterruptedException {
         Map<Way<T>, String> failures = new HashMap<>();
         for (Way<T> way : isTroublesome(subject) ? List.of(other, usual) : List.of(usual, other)) {
             try {
@@ -184,8 +191,8 @@ final class Tracers {
                 failures.put(way, String.valueOf(e.getMessage()));
             }
         }
-        throw new NodeException("the node gives the payments of %s neither by the call tracer (%s), nor %s (%s)"
-                .formatted(subject, failures.get(usual), otherName, failures.get(other)));
+        throw new NodeException("the node gives the payments of %s neither %s (%s), nor %s (%s)"
+                .formatted(subject, usualName, failures.get(usual), otherName, failures.get(other)));
     }
 
     private JsonNode ofTransaction(Hash hash, Map<String, Object> tracer) throws InterruptedException {

@@ -107,7 +107,8 @@ public final class SharedTurns {
             InetAddress first = members.getFirst().call().client();
             return refused.code().equals(Refusals.OVERLOADED.code())
                     || (WAITED_TOO_LONG.contains(refused.code())
-                            && members.stream().anyMatch(member -> !member.call().client().equals(first)));
+                            && members.stream()
+                                    .anyMatch(member -> !member.call().client().equals(first)));
         }
 
         private void answerFrom(int first, @Nullable TipName tip, Answer answer) {

@@ -17,6 +17,7 @@ import tipfleet.ingest.follow.BranchVerdict.Wait;
 import tipfleet.ingest.follow.Sighting.Stance;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.testing.KnownIssue;
 
 /** The fleet's head is 16 on branch b, and a block comes every 12 s. The blocks of branch a are newer, unless said otherwise. */
 class BranchChoiceTest {
@@ -281,6 +282,22 @@ class BranchChoiceTest {
 
         assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
         assertThat(mayReplaceWith(block('a', 11), 136)).isTrue();
+    }
+
+    /** A node on a live branch that is about to lose looks the same until the head's own node has had time to speak. */
+    @Test
+    void afterARestartAForkThatGrowsIsFollowedAtOnce() {
+        mayReplaceWith(block('a', 17), 100);
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 18), 112)).isTrue());
+    }
+
+    @Test
+    void aBalancerThatTurnsToAStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
+        standsOn(node, HEAD, 0);
+        mayReplaceWith(block('a', 16), 1);
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 2)).isFalse());
     }
 
     @Test

@@ -16,6 +16,20 @@ class CallPatienceTest {
     private final CallPatience patience = new CallPatience();
 
     @Test
+    void theScriptIsGivenAnHourSinceNothingElseIsLeftToTry() {
+        CallPatience patience = new CallPatience();
+        List<RpcCall> script = List.of(RpcCall.of("debug_traceTransaction", "0x1", Tracers.PAYMENTS));
+
+        boolean givenMore = true;
+        while (givenMore) {
+            givenMore = patience.timedOut(script, patience.allowed(script));
+        }
+
+        assertThat(patience.allowed(script)).isEqualTo(Duration.ofHours(1));
+        assertThat(Tracers.PAYMENTS).containsEntry("timeout", "3600000ms");
+    }
+
+    @Test
     void quickRequestsDoNotTakeBackTheTimeThatASlowOneWasGiven() {
         timeOut(BODY, 2);
 
