@@ -21,10 +21,11 @@ The first rule let a publisher poll by posting, and took the log's acceptance of
 [three](bugs/publishing/repeats-split-or-hold-burst.md) [patches](bugs/publishing/polls-hide-next-post.md) each bred a bug. This replaced it:
 
 - A post holds the branch while its publisher may be waiting for it. If it fails, or its client leaves, that is its feed's trouble.
-- Only a 202 to a client that is still connected ends trouble. Each starts the pause again.
+- Only a 202 for the newest block, to a client that is still connected, ends trouble. Every 202 starts the pause again.
+- The refusal of a higher block holds the branch for 10 s, whatever is repeated.
 - That 202 also overtakes the posts that began before it, unless they may bring more of the branch. So a hung disk holds nothing that went on elsewhere.
 
-`BurstModel` has two publishers, two feeds that stall, refuse and die, posts that are given up and register later, and elections: 188,510 states. It was written first, and found two holes in the design.
+`BurstModel` has two publishers, two feeds that stall, refuse and die, posts that are given up and register later, and elections: 653,816 states. It was written first, and found two holes in the design.
 A first block that was given up, and registered later, ended its branch; so a new block is its feed's trouble until a 202. And a feed that returned in mid-burst was unknown to the next leader; so the leader logs whom it waits for.
 The model has no delays on links. [A slow link](bugs/publishing/slow-link-splits-burst.md) was found on real processes.
 
@@ -32,9 +33,19 @@ The model has no delays on links. [A slow link](bugs/publishing/slow-link-splits
 
 ## What holds nothing
 
-The rule in the manual names these cases, and they stay.
+A feed that was lost before the last 202 holds nothing, though a publisher may turn to it. The leader hears the same as when that feed is dead and the fork is whole. The publisher may stay there for any time, so only a wait
+without end would be safe. That would stop every shorter fork for as long as any feed is down. `BurstModel` shows both sides, as `PUBLISHER_WAITS_AT_A_LOST_FEED` and `EARLIER_TROUBLE_HOLDS`.
+A cut-off feed [no longer uses up the pause itself](bugs/publishing/repeat-forgives-refusal.md).
 
-| Case | Why |
+## Why a fault costs 10 s
+
+The wait runs from the end of the fault, so clients see 10 s plus the fault's length. We looked for three ways to end it sooner.
+
+| End it when | Why not |
 | --- | --- |
-| The publisher turns to a feed that was cut off before the last 202 | The leader hears the same as when that feed is dead and the fork is whole. To wait would hold every shorter fork for as long as any feed is down |
-| It repeats one block while the next is refused, and is then silent for 1.5 s | A repeat's 202 ends the wait. A publisher that retries after 1 s, as `Retry-After` says, or that polls faster than the pause, is never silent for so long |
+| The feed is back, and has seen no post | A publisher that could not connect is in its back-off, and the feed saw nothing. |
+| Only the leader changed, and no feed refused anything | Feeds are unready in an election, so a balancer refuses in their place. Queries are refused too, and a publisher may wait for one. |
+| The troubled feed had already vouched for the pause | If the branch is still waiting, another feed holds a post, whose retry may come to this one. |
+
+The wait ends at once with the ledger's next block if that outgrows the old branch, and 1.5 s after a repeat. The alarm `branch_held` names the feeds, also one at which a post hangs.
+`CoordinatorTest.afterAnElectionABurstWaitsTenSecondsThoughNoPostWasRefusedAndTheAlarmSaysSo` and `aProvisionalBranchWaitsUntilItsFeedHasBeenWellForTenSeconds` hold it to that length.

@@ -78,3 +78,5 @@
 - [The warning of a waiting fork was missed, or false](fork-warning-missed-or-false.md)
 - [Under a permit, posts sent ahead were slow, and then refused for good](deep-posts-ahead-are-refused.md)
 - [`publish` could post a second starting state](publish-takes-second-state.md)
+- [`publish` can post a second starting state (open)](publish-takes-second-state.md)
+- [A repeat made up for a refused block, and split its burst](repeat-forgives-refusal.md)

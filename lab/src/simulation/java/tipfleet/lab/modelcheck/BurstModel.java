@@ -12,8 +12,8 @@ import java.util.function.Consumer;
  * its feed can still register later.
  *
  * <p>After a 202, a publisher begins its next post before any timer runs out, and not at a feed that was away at that 202. After a
- * failure it may wait for longer than the pause, but not for 10 s. A feed that returns is logged before it fails again. Sets of
- * feeds are bits.
+ * failure it may wait for longer than the pause, but not for 10 s. Meanwhile it may repeat its last block, if the leader or a feed in
+ * touch knows of the refusal. A feed that returns is logged before it fails again. Sets of feeds are bits.
  */
 final class BurstModel implements StateExplorer.State<BurstModel> {
     enum Flaw {
@@ -26,7 +26,12 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         HUNG_POST_HOLDS_FOR_EVER,
         REGISTRATION_COUNTS_AS_202,
         UNREAD_202_COUNTS,
-        REGISTRATION_FORGETS_LOGGED_FEEDS
+        REGISTRATION_FORGETS_LOGGED_FEEDS,
+        ANY_202_ANSWERS_A_REFUSAL,
+        EARLIER_BLOCKS_202_COUNTS,
+        FEEDS_TELL_OF_A_REFUSAL_ONLY_ONCE,
+        /** No rule allows this too, unless it has {@link #EARLIER_TROUBLE_HOLDS}. */
+        PUBLISHER_WAITS_AT_A_LOST_FEED
     }
 
     /** @param publisher {@link #NOBODY} once it has been given up */
@@ -42,6 +47,13 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
     private final List<Post> open = new ArrayList<>();
 
     private int[] accepted = new int[2];
+
+    /** For each publisher: the feed that refused its next block and has been in touch since, or 0. */
+    private int[] refusedAt = new int[2];
+
+    /** The highest block that the leader knows to have been refused. */
+    private int refused;
+
     private int registered;
     private int away;
     private int watched;
@@ -72,19 +84,33 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
                 if (isDue(publisher) && ((away & feed) == 0 || (logged & feed) != 0)) {
                     next.accept(publisher + " posts at " + feed, after(model -> model.begin(publisher, feed)));
                 }
+                if (isDue(publisher) && accepted[publisher] > 0 && refusedAt[publisher] != 0 && (away & feed) == 0) {
+                    next.accept(publisher + " repeats at " + feed, after(model -> model.repeat(publisher, feed)));
+                }
             }
         }
         open.forEach(post -> stepsOf(post, next));
         next.accept("another node leads", after(model -> {
             model.watched = (flaw == Flaw.FEEDS_ARE_NOT_LOGGED ? 0 : logged) | live();
             model.troubled = model.watched;
+            model.refused = 0;
+            for (int publisher : List.of(0, 1)) {
+                model.refusedAt[publisher] &= live();
+                if (model.refusedAt[publisher] != 0 && flaw != Flaw.FEEDS_TELL_OF_A_REFUSAL_ONLY_ONCE) {
+                    model.refused = Math.max(model.refused, accepted[publisher] + 1);
+                }
+            }
         }));
         if (!isDue(0) && !isDue(1)) {
-            next.accept("10 s pass", after(model -> model.troubled &= away));
+            next.accept("10 s pass", after(model -> {
+                model.troubled &= away;
+                model.refused = 0;
+            }));
         }
         int holding = flaw == Flaw.SILENT_FEED_HOLDS_NOTHING ? troubled & live() : troubled;
         if (registered > 0
                 && holding == 0
+                && (refused <= registered || flaw == Flaw.ANY_202_ANSWERS_A_REFUSAL)
                 && open.stream().allMatch(post -> post.overtaken() || (post.feed() & away) != 0)) {
             next.accept("the branch ends", after(model -> model.ended = true));
         }
@@ -113,7 +139,7 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
             return;
         }
         for (int feed : List.of(1, 2)) {
-            if ((away & feed) == 0) {
+            if ((away & feed) == 0 || flaw == Flaw.PUBLISHER_WAITS_AT_A_LOST_FEED) {
                 next.accept(post + " gets 202, and the next goes to " + feed, after(model -> {
                     if (awaited || flaw == Flaw.UNREAD_202_COUNTS) {
                         model.answer(post);
@@ -131,12 +157,24 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
     private void begin(int publisher, int feed) {
         open.add(new Post(publisher, accepted[publisher] + 1, feed, false, false));
         watched |= feed;
+        refusedAt[publisher] = 0;
+    }
+
+    private void repeat(int publisher, int feed) {
+        Post post = new Post(publisher, accepted[publisher], feed, true, false);
+        open.add(post);
+        answer(post);
+        open.remove(post);
     }
 
     private void fail(Post post) {
         if (!post.overtaken() && flaw != Flaw.REFUSAL_HOLDS_NOTHING) {
             watched |= post.feed() & live();
             troubled |= post.feed() & watched;
+            if ((post.feed() & away) == 0) {
+                refusedAt[post.publisher()] = post.feed();
+                refused = Math.max(refused, post.block());
+            }
         }
     }
 
@@ -153,8 +191,11 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         }
     }
 
-    /** The rule: a 202 ends the trouble that came before it, and overtakes the earlier posts that bring nothing more. */
+    /** The rule: the newest block's 202 ends the trouble that came before it, and overtakes the earlier posts that bring nothing more. */
     private void answer(Post post) {
+        if (post.block() < registered && flaw != Flaw.EARLIER_BLOCKS_202_COUNTS) {
+            return;
+        }
         List<Post> earlier = open.subList(0, open.indexOf(post));
         earlier.replaceAll(other -> other.block() > registered || flaw == Flaw.HUNG_POST_HOLDS_FOR_EVER
                 ? other
@@ -162,7 +203,7 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         troubled = flaw == Flaw.EARLIER_TROUBLE_HOLDS ? troubled & away : 0;
         watched = troubled | (flaw == Flaw.ONLY_THE_LAST_FEED_IS_WATCHED ? post.feed() : live());
         logged = watched;
-        if (registered == BLOCKS && (troubled != 0 || !earlier.stream().allMatch(Post::overtaken))) {
+        if (post.block() == BLOCKS && (troubled != 0 || !earlier.stream().allMatch(Post::overtaken))) {
             broken = "trouble from before the last 202 holds a whole branch";
         }
     }
@@ -179,6 +220,8 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         BurstModel copy = new BurstModel(flaw);
         copy.open.addAll(open);
         copy.accepted = accepted.clone();
+        copy.refusedAt = refusedAt.clone();
+        copy.refused = refused;
         copy.registered = registered;
         copy.away = away;
         copy.watched = watched;
@@ -209,6 +252,9 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
                 posts,
                 accepted[0],
                 accepted[1],
+                refusedAt[0],
+                refusedAt[1],
+                refused,
                 registered,
                 away,
                 watched,

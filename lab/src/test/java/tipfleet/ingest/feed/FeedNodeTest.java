@@ -48,6 +48,7 @@ import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
@@ -1033,6 +1034,15 @@ class FeedNodeTest {
         assertThat(client.ledger().missing()).isEmpty();
         client.publish(blocks.child(rival, 1));
         await().atMost(EVENTUALLY).until(() -> client.ledger().missing(), List.of(rival.hash())::equals);
+    }
+
+    @Test
+    void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause() {
+        coordinator.cutOff = true;
+        Block unheard = blocks.child(first, 1);
+
+        assertThat(retryableCodeWithin(Duration.ofNanos(Timing.BRANCH_PAUSE), blocks.child(unheard, 1), ""))
+                .isEqualTo("coordinator_away");
     }
 
     @Test

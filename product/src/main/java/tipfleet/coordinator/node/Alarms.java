@@ -138,7 +138,7 @@ final class Alarms {
         if (!leading.awaitedFeeds().isEmpty()) {
             alarms.add(new Alarm(
                     "branch_held",
-                    "a fork may not be whole, since %s refused a post or lost touch; post its last block again, at any feed"
+                    "a fork may not be whole, since %s refused a post, is still taking one, or lost touch; post its next block, or its last again if it has no more, at any feed"
                             .formatted(String.join(" and ", leading.awaitedFeeds()))));
         }
         if (!feedConnected) {

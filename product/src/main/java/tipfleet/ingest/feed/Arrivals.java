@@ -20,7 +20,7 @@ import tipfleet.protocol.message.PostNews;
  * The posts that are under way at this feed, from their first byte until they are answered. Safe for any thread.
  *
  * <p>A post holds a provisional branch while its publisher may be waiting for it. If it then ends in any way that will be retried, that
- * is this feed's trouble. Nobody waits for a post whose client has left, or that has been overtaken: a post of the branch that began later
+ * is this feed's trouble. Nobody waits for a post whose client has left, or that has been overtaken: a post of the branch's newest block that began later
  * has got its 202, and this one brings nothing more.
  *
  * <pre>
@@ -93,7 +93,10 @@ final class Arrivals {
                     failed();
                 } else if (chain.isOnProvisionalBranch(block)) {
                     pauseEndNanos = clock.getAsLong() + Timing.BRANCH_PAUSE;
-                    acceptedAgeNanos = clock.getAsLong() - beganNanos;
+                    // Whoever repeats an earlier block does not say that the branch has no more.
+                    if (block.equals(chain.newestProvisional())) {
+                        acceptedAgeNanos = clock.getAsLong() - beganNanos;
+                    }
                 }
             }
         }
@@ -101,6 +104,11 @@ final class Arrivals {
         /** Its publisher will try again, so the silence meanwhile does not end a branch. */
         void failed() {
             synchronized (Arrivals.this) {
+                if (awaited && !line.isEmpty()) {
+                    line.forEach(block -> refusals.add(block, clock.getAsLong()));
+                } else if (awaited && !clientHasLeft.getAsBoolean()) {
+                    refusals.addUnread(clock.getAsLong());
+                }
                 refused |= awaited;
                 awaited = false;
                 ForkOffer fork = offer;
@@ -131,13 +139,11 @@ final class Arrivals {
         /** Whether it may have been sent ahead, with more of the provisional branch. */
         private boolean mayBringMore(Chain chain) {
             List<BlockHeader> blocks = line;
-            BlockInfo newest = chain.provisional() == null ? null : chain.known(chain.provisional());
+            BlockInfo newest = chain.newestProvisional();
             if (blocks.isEmpty() || newest == null) {
                 return !isStuck();
             }
-            return blocks.stream()
-                    .anyMatch(block -> block.parent().equals(newest.hash())
-                            || (block.height() - 1 > newest.height() && chain.known(block.parent()) == null));
+            return blocks.stream().anyMatch(block -> RefusedBlocks.mayFollow(block, newest, chain));
         }
     }
 
@@ -146,6 +152,7 @@ final class Arrivals {
     private final LongSupplier clock;
     private final List<Arrival> open = new ArrayList<>();
 
+    private final RefusedBlocks refusals = new RefusedBlocks();
     private long pauseEndNanos;
 
     // What the leader has yet to hear.
@@ -163,7 +170,7 @@ final class Arrivals {
         return open.getLast();
     }
 
-    /** A post of the provisional branch that began so long ago has got its 202, at any feed. */
+    /** A post of the newest provisional block that began so long ago has got its 202, at any feed. */
     synchronized void overtake(long ageNanos, Chain chain) {
         for (Arrival post : open) {
             boolean isEarlier = clock.getAsLong() - post.beganNanos > ageNanos;
@@ -184,7 +191,7 @@ final class Arrivals {
      * @param reachesLeader false to keep a waiting fork for the next call too
      */
     synchronized PostNews news(
-            long unheardNanos, @Nullable Long sentAt, boolean reachesLeader, List<Hash> unconfirmed) {
+            Chain chain, long unheardNanos, @Nullable Long sentAt, boolean reachesLeader, List<Hash> unconfirmed) {
         for (Arrival post : open) {
             ForkOffer fork = post.offer;
             if (post.clientHasLeft.getAsBoolean()) {
@@ -195,7 +202,14 @@ final class Arrivals {
         }
         PostNews.Fork fork =
                 waiting == null ? null : new PostNews.Fork(waiting.offer(), clock.getAsLong() - waiting.sinceNanos());
-        PostNews news = new PostNews(acceptedAgeNanos, refused, unheardNanos, sentAt, fork, unconfirmed);
+        PostNews news = new PostNews(
+                acceptedAgeNanos,
+                refused,
+                unheardNanos,
+                sentAt,
+                fork,
+                unconfirmed,
+                refusals.aheadOf(chain, clock.getAsLong()));
         acceptedAgeNanos = null;
         refused = false;
         waiting = reachesLeader ? null : waiting;

@@ -91,6 +91,9 @@ final class Intake {
                 registrar.lastKnown(),
                 false,
                 arrival);
+        if (placement.mayWait()) {
+            registrar.requireTouch(line.getFirst().block().parent());
+        }
         if (!query.rewind()) {
             awaitParent(line.getFirst().block(), arrival);
         }

@@ -107,7 +107,7 @@ final class Registrar {
     private boolean subscribed;
     private boolean copied;
     private boolean feedsHeard;
-    private long heardNanos;
+    private volatile long heardNanos = System.nanoTime();
     private @Nullable Long leadersStamp;
     private long lastMessageNanos = System.nanoTime();
     private long newestTerm;
@@ -150,6 +150,20 @@ final class Registrar {
 
     Chain awaitChain() throws InterruptedException {
         return orAway(nameInUse ? null : await(PATIENCE, Function.identity()));
+    }
+
+    /**
+     * For a plain post whose parent this feed may have missed. The leader does not wait for a feed that lost touch before a burst's last
+     * 202, so to sit out that trouble would use up the publisher's pause. Throws unless the leader is heard now, or the parent is known.
+     */
+    void requireTouch(Hash parent) throws InterruptedException {
+        if (nameInUse || chain.head() == null || chain.known(parent) != null) {
+            return;
+        }
+        long before = heardNanos;
+        locked(this::tellLeader);
+        Duration left = Duration.ofNanos(before + Timing.SILENCE - System.nanoTime());
+        orAway(await(left, seen -> heardNanos != before || seen.known(parent) != null ? seen : null));
     }
 
     /**
@@ -339,7 +353,8 @@ final class Registrar {
         publishers.clear();
         Spool.Unserved files = spool.unservedFiles();
         Long sentAt = leadersStamp == null ? null : leadersStamp + (System.nanoTime() - heardNanos);
-        PostNews posts = arrivals.news(System.nanoTime() - lastMessageNanos, sentAt, isCurrent, files.unconfirmed());
+        PostNews posts =
+                arrivals.news(chain, System.nanoTime() - lastMessageNanos, sentAt, isCurrent, files.unconfirmed());
         return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(), reports, posts);
     }
 

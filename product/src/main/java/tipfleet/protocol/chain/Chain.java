@@ -361,6 +361,10 @@ public record Chain(
         return run.reversed();
     }
 
+    public @Nullable BlockInfo newestProvisional() {
+        return provisional == null ? null : known(provisional);
+    }
+
     /** Whether it is the newest provisional block, or a staged ancestor of that. */
     public boolean isOnProvisionalBranch(BlockInfo block) {
         return provisional != null

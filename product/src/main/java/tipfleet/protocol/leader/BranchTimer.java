@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
@@ -18,7 +19,8 @@ import tipfleet.protocol.message.PostNews;
  *
  * <p>Those are the feed that took the branch's last post, and any that has been heard since: each feed speaks as soon as it learns of
  * such a post. One that then refuses a post or loses touch holds the branch until it has been well for {@link Timing#FEED_RECOVERY}, or
- * until the next 202. That the log has taken a post ends no trouble, since its publisher may have given it up.
+ * until the newest block's next 202. That the log has taken a post ends no trouble, since its publisher may have given it up. Nor does
+ * any 202 answer the refusal of a higher block.
  *
  * <pre>
  *   feed A   202 for B1 . . dies                    B1 waits, since B2 may be stuck at A
@@ -44,11 +46,14 @@ final class BranchTimer {
         }
     }
 
+    private record Refusal(long height, long at) {}
+
     private final long term;
     private final Replay log;
     private final Effects effects;
     private final Map<String, Witness> witnesses = new TreeMap<>();
 
+    private final Map<String, Refusal> refusals = new TreeMap<>();
     private long postedAt;
     private long dueAt;
     private boolean inherited;
@@ -70,6 +75,7 @@ final class BranchTimer {
     /** No branch is provisional, so the next begins with no trouble. */
     void reset() {
         witnesses.clear();
+        refusals.clear();
         inherited = false;
     }
 
@@ -86,7 +92,8 @@ final class BranchTimer {
 
     /** For a feed of release 0.7.0, which does not tell of its 202s: the registration stands for one. */
     void registeredAndAccepted(List<String> feeds, long now) {
-        reset();
+        witnesses.clear();
+        inherited = false;
         registered(false, feeds, now);
     }
 
@@ -110,6 +117,10 @@ final class BranchTimer {
         if ((news != null && news.refused()) || turnedDeaf || now - witness.heardAt >= Timing.SILENCE) {
             witness.troubledAt = now;
         }
+        PostNews.Refusal ahead = news == null ? null : news.refusedAhead();
+        if (ahead != null) {
+            refusals.put(feed, new Refusal(ahead.height(), now - ahead.ageNanos()));
+        }
         witness.wasLate = !witness.wasLate && now - witness.heardAt >= LATE;
         witness.heardAt = now;
         long asOf = news == null ? now : news.asOf(now);
@@ -118,7 +129,8 @@ final class BranchTimer {
             accepted(Math.max(postedAt, asOf), now);
         }
         logWitnesses(provisional);
-        if (witnesses.values().stream().allMatch(each -> each.isWell(now) && each.idleAt >= dueAt)) {
+        if (refusers(now).isEmpty()
+                && witnesses.values().stream().allMatch(each -> each.isWell(now) && each.idleAt >= dueAt)) {
             dueAt = Timing.NEVER;
             effects.propose(term, new Command.EndBranch(term, provisional));
         }
@@ -147,11 +159,24 @@ final class BranchTimer {
         }
     }
 
-    /** Those whose trouble holds the provisional branch. */
+    /** Those whose trouble holds the provisional branch, or that have not vouched for the silence by the time that a slow post takes. */
     List<String> awaitedFeeds(long now) {
-        return witnesses.entrySet().stream()
-                .filter(feed ->
-                        log.chain().provisional() != null && !feed.getValue().isWell(now))
+        Set<String> awaited = new TreeSet<>(refusers(now));
+        witnesses.forEach((feed, witness) -> {
+            if (!witness.isWell(now) || (witness.idleAt < dueAt && now - dueAt >= Timing.BRANCH_PAUSE)) {
+                awaited.add(feed);
+            }
+        });
+        return log.chain().provisional() == null ? List.of() : List.copyOf(awaited);
+    }
+
+    /** Those that have lately refused a block which the branch still lacks. */
+    private List<String> refusers(long now) {
+        BlockInfo newest = log.chain().newestProvisional();
+        return refusals.entrySet().stream()
+                .filter(feed -> newest != null
+                        && feed.getValue().height() > newest.height()
+                        && now - feed.getValue().at() < Timing.FEED_RECOVERY)
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -147,7 +147,7 @@ final class Feeds {
             link.send(new ToFeed.Missing(
                     term,
                     chain.version(),
-                    missing(chain, fleet, now),
+                    missing(chain, fleet, feed, now),
                     lost(fleet.members()),
                     turn(term),
                     now,
@@ -332,7 +332,7 @@ final class Feeds {
     }
 
     /** Replicas may have some of these already. Then posting them again is only a waste, and ends with the next tip. The archive has a rewind's. */
-    private List<Hash> missing(Chain chain, Fleet fleet, long now) {
+    private List<Hash> missing(Chain chain, Fleet fleet, Subscriber asker, long now) {
         Stream<BlockInfo> backlog =
                 chain.headBranch().stream().filter(entry -> !entry.served()).map(Registered::block);
         List<BlockInfo> unserved = Stream.concat(
@@ -342,6 +342,8 @@ final class Feeds {
         List<BlockInfo> unspread = liveFeeds > 1 ? stranded.among(unserved, fleet.members(), now) : List.of();
         return unserved.stream()
                 .filter(block -> copiesOf(block) < (unspread.contains(block) ? liveFeeds : 1) && chain.rewind() == null)
+                // A feed of release 0.7.0 would ask its publishers for a repeat, which ends a burst's wait.
+                .filter(block -> asker.sendsNews || !chain.isOnProvisionalBranch(block))
                 .map(BlockInfo::hash)
                 .toList();
     }

@@ -72,7 +72,7 @@ final class PostCommands {
      * that is refused. So no post may wait for the tip.
      */
     private static boolean holdsTip(Chain chain) {
-        BlockInfo newest = chain.provisional() == null ? null : chain.known(chain.provisional());
+        BlockInfo newest = chain.newestProvisional();
         return newest != null && Collections.disjoint(chain.successors(), chain.branch(chain.forkPoint(newest)));
     }
 

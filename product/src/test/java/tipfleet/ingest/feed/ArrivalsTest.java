@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,7 +102,7 @@ class ArrivalsTest {
         post.judged();
         post.accepted(half, chain);
 
-        assertThat(news()).isEqualTo(new PostNews(null, false, 0, null, null, List.of()));
+        assertThat(news()).isEqualTo(new PostNews(null, false, 0, null, null, List.of(), null));
     }
 
     @Test
@@ -114,11 +115,48 @@ class ArrivalsTest {
         assertThat(news().fork()).isEqualTo(new PostNews.Fork(fork, 5 * SECOND));
     }
 
+    @Test
+    void aRefusalOfTheNextBlockIsToldForTenSecondsWhateverElseIsAccepted() {
+        BlockInfo next = ledger.childOf(half);
+        refuse(half, ledger.childOf(chain.head().block()));
+        assertThat(news().refusedAhead()).isNull();
+
+        refuse(next);
+        begin().accepted(half, chain);
+        now += 9 * SECOND;
+        assertThat(news().refusedAhead()).isEqualTo(new PostNews.Refusal(next.height(), 9 * SECOND));
+
+        now += SECOND;
+        assertThat(news().refusedAhead()).isNull();
+    }
+
+    @Test
+    void aPostThatIsRefusedUnreadMayHaveBeenAnyBlock() {
+        refuse();
+
+        assertThat(news().refusedAhead()).isEqualTo(new PostNews.Refusal(PostNews.Refusal.UNREAD, 0));
+    }
+
+    @Test
+    void theRepeatOfAnEarlierBlockEndsNoTrouble() {
+        begin().accepted(half, chain.apply(new ChainEvent.BlockStaged(ledger.childOf(half), Finality.NONE, true)));
+
+        assertThat(news().acceptedAgeNanos()).isNull();
+        assertThat(arrivals.holdBranch()).isTrue();
+    }
+
+    private void refuse(BlockInfo... line) {
+        try (var post = begin()) {
+            post.brings(Stream.of(line).map(BlockInfo::header).toList());
+            post.failed();
+        }
+    }
+
     private Arrivals.Arrival begin() {
         return arrivals.begin(() -> left);
     }
 
     private PostNews news() {
-        return arrivals.news(0, null, true, List.of());
+        return arrivals.news(chain, 0, null, true, List.of());
     }
 }

@@ -52,8 +52,8 @@ import tipfleet.protocol.roster.Site;
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
     private static final long TERM = Terms.of(1, 1);
-    private static final FromFeed IDLE = news(new PostNews(null, false, 0, null, null, List.of()));
-    private static final FromFeed ACCEPTED = news(new PostNews(0L, false, 0, null, null, List.of()));
+    private static final FromFeed IDLE = news(new PostNews(null, false, 0, null, null, List.of(), null));
+    private static final FromFeed ACCEPTED = news(new PostNews(0L, false, 0, null, null, List.of(), null));
     private static final Endpoint PORT = new Endpoint("localhost", 1);
 
     private final Coordinator coordinator = new Coordinator(Policy.DEFAULT, this);
@@ -507,7 +507,8 @@ class CoordinatorTest implements Effects {
                                 trouble.equals("deafness") ? SECOND : 0,
                                 null,
                                 null,
-                                List.of())));
+                                List.of(),
+                                null)));
         }
 
         assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
@@ -559,7 +560,7 @@ class CoordinatorTest implements Effects {
 
         for (long began = now; now - began <= 3_500 * MILLISECOND; pass(100 * MILLISECOND, first, second)) {
             assertThat(chain().head().block()).isEqualTo(head);
-            fromFeed(feed, news(new PostNews(null, false, 0, now - 2 * SECOND, null, List.of())));
+            fromFeed(feed, news(new PostNews(null, false, 0, now - 2 * SECOND, null, List.of(), null)));
         }
 
         assertThat(chain().head().block()).isEqualTo(rival);
@@ -586,6 +587,69 @@ class CoordinatorTest implements Effects {
 
         beat(2 * SECOND, IDLE, feed);
         assertThat(feed.last(ToFeed.Missing.class).lastForks()).containsExactly(head.hash(), rival.hash());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRepeatAnswersTheRefusalOfAHigherBlockThoughItsFeedHasDied(boolean sentAgain) {
+        Inbox<ToFeed> other = otherFeed();
+        serveNext();
+        BlockInfo rival = rivalOfTheTip();
+        serveNext();
+        postPlainly(rival);
+        fromFeed(
+                other,
+                news(new PostNews(null, true, 0, null, null, List.of(), new PostNews.Refusal(rival.height() + 1, 0))));
+        beat(2 * SECOND, IDLE, feed);
+
+        postPlainly(rival);
+        beat(5 * SECOND, IDLE, feed);
+
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("other");
+        BlockInfo last = sentAgain ? ledger.childOf(rival) : rival;
+        if (sentAgain) {
+            postPlainly(last);
+        }
+        endsAfter(sentAgain ? 1_500 * MILLISECOND : 3 * SECOND, last, feed);
+    }
+
+    @Test
+    void aFeedOfTheLastReleaseIsNotToldThatAProvisionalBlockIsMissing() {
+        Inbox<ToFeed> old = otherFeed();
+        BlockInfo rival = beginBurst();
+
+        fromFeed(old, new FromFeed.Heartbeat(List.of()));
+        fromFeed(feed, IDLE);
+
+        assertThat(old.last(ToFeed.Missing.class).blocks()).isEmpty();
+        assertThat(feed.last(ToFeed.Missing.class).blocks()).containsExactly(rival.hash());
+    }
+
+    @Test
+    void aPostThatHangsInABurstIsNamedThoughItsFeedIsWell() {
+        beginBurst();
+        FromFeed taking = new FromFeed.Heartbeat(List.of(), null, List.of(), true, List.of());
+
+        beat(2 * SECOND, taking, feed);
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).isEmpty();
+
+        beat(SECOND, taking, feed);
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
+    }
+
+    /** A publisher that reads from the fleet, or posts through a balancer, is turned away in an election where no feed sees it. */
+    @Test
+    void afterAnElectionABurstWaitsTenSecondsThoughNoPostWasRefusedAndTheAlarmSaysSo() {
+        BlockInfo rival = beginBurst();
+
+        coordinator.elected(++term);
+        settle();
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
+        subscribe(feed, 1);
+        beat(9 * SECOND, IDLE, feed);
+
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
+        endsAfter(SECOND, rival, feed);
     }
 
     @Test
@@ -706,7 +770,12 @@ class CoordinatorTest implements Effects {
         fromFeed(
                 other,
                 new FromFeed.Heartbeat(
-                        digests, null, List.of(), false, List.of(), new PostNews(null, false, 0, null, null, digests)));
+                        digests,
+                        null,
+                        List.of(),
+                        false,
+                        List.of(),
+                        new PostNews(null, false, 0, null, null, digests, null)));
         assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
 
         fromFeed(other, new FromFeed.Heartbeat(digests));
@@ -935,7 +1004,7 @@ class CoordinatorTest implements Effects {
 
     private FromFeed offerOf(BlockInfo rival, long ageNanos) {
         ForkOffer offer = new ForkOffer(rival, chain().headMovedAt());
-        return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of()));
+        return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of(), null));
     }
 
     private Inbox<ToFeed> otherFeed() {
