@@ -80,3 +80,6 @@
 - [`publish` could post a second starting state](publish-takes-second-state.md)
 - [`publish` can post a second starting state (open)](publish-takes-second-state.md)
 - [A repeat made up for a refused block, and split its burst](repeat-forgives-refusal.md)
+- [A burst was split when its blocks shared requests](shared-request-splits-burst.md)
+- [A feed that could take no post vouched for the publisher's silence](deaf-feed-vouches-for-silence.md)
+- [A fork that got a 409, or met a restart, raised no warning](rejected-fork-is-silent.md)

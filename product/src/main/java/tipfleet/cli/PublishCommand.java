@@ -72,9 +72,9 @@ final class PublishCommand implements Callable<Integer> {
                 ReadAheadPipe pipe = new ReadAheadPipe(new BlockPipe(in, System::nanoTime))) {
             try {
                 publishAll(pipe, publisher);
-            } catch (IOException e) {
-                // With a 409 the fleet has judged the fork itself.
-                if (!(e instanceof RefusedException refusal && refusal.status() == 409)) {
+            } catch (IOException | SetupException e) {
+                // The fleet warns by itself of a fork that is too deep.
+                if (!(e instanceof RefusedException refusal && refusal.code().equals("fork_too_deep"))) {
                     publisher.giveUp(pipe.rest());
                 }
                 throw e;

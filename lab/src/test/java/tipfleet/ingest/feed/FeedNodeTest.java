@@ -1037,6 +1037,37 @@ class FeedNodeTest {
     }
 
     @Test
+    void aBurstWhoseBlocksShareRequestsIsProvisionalUntilItOutgrowsTheHead() throws Exception {
+        coordinator.maxAhead = 100;
+        List<Block> old = line(first, 4);
+        client.publishBranch(old, PostTerms.HEAD);
+        List<Block> branch = line(first, 6);
+
+        client.publishBranch(
+                branch.subList(0, 2), PostTerms.PLAIN.onlyAfter(old.getLast().hash()));
+        client.publishBranch(
+                branch.subList(2, 4), PostTerms.PLAIN.onlyAfter(branch.get(1).hash()));
+        assertThat(client.ledger().head()).isEqualTo(old.getLast().header());
+        assertThat(coordinator.chain().provisional()).isEqualTo(branch.get(3).hash());
+
+        client.publishBranch(branch.subList(4, 6), PostTerms.PLAIN);
+        assertThat(coordinator.chain().successors())
+                .extracting(Registered::hash)
+                .containsExactly(first.hash(), branch.getLast().hash());
+    }
+
+    @Test
+    void aForkThatIsRefusedForGoodIsOfferedButNoBlockThatMayOnlyBeAhead() throws Exception {
+        List<Block> served = serve(8);
+        Block afterGap = line(served.get(5), 2).getLast();
+
+        assertRefused(() -> client.publish(line(served.getLast(), 2).getLast()), 409, "unknown_parent");
+        assertRefused(() -> client.publish(afterGap), 409, "unknown_parent");
+
+        awaitOffers(afterGap);
+    }
+
+    @Test
     void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause() {
         coordinator.cutOff = true;
         Block unheard = blocks.child(first, 1);

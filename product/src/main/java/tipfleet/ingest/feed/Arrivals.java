@@ -111,7 +111,14 @@ final class Arrivals {
                 }
                 refused |= awaited;
                 awaited = false;
-                ForkOffer fork = offer;
+                rejected();
+            }
+        }
+
+        /** Whatever the reason, a fork that it offered has not been followed. */
+        void rejected() {
+            ForkOffer fork = offer;
+            synchronized (Arrivals.this) {
                 if (fork != null) {
                     forkWaits(fork, beganNanos);
                 }
@@ -154,11 +161,16 @@ final class Arrivals {
 
     private final RefusedBlocks refusals = new RefusedBlocks();
     private long pauseEndNanos;
+    private boolean stopping;
+    private int waitingProbes;
 
     // What the leader has yet to hear.
     private boolean refused;
     private @Nullable Long acceptedAgeNanos;
     private @Nullable WaitingFork waiting;
+
+    private @Nullable WaitingFork told;
+    private long toldNanos;
 
     Arrivals(LongSupplier clock) {
         this.clock = clock;
@@ -168,6 +180,21 @@ final class Arrivals {
     synchronized Arrival begin(BooleanSupplier clientHasLeft) {
         open.add(new Arrival(clientHasLeft));
         return open.getLast();
+    }
+
+    /** The feed is about to stop listening. */
+    synchronized void stop() {
+        stopping = true;
+    }
+
+    /** Returns a task for the threads that read requests. While one is overdue, a post may be waiting unread. */
+    synchronized Runnable probe() {
+        waitingProbes++;
+        return () -> {
+            synchronized (this) {
+                waitingProbes--;
+            }
+        };
     }
 
     /** A post of the newest provisional block that began so long ago has got its 202, at any feed. */
@@ -183,6 +210,14 @@ final class Arrivals {
     /** A publisher has just asked for that fork, and the chain has not taken it. */
     synchronized void forkWaits(ForkOffer fork) {
         forkWaits(fork, clock.getAsLong());
+    }
+
+    /** The leader, last heard at that time, has gone. It may not have logged what it was told just before. */
+    synchronized void leaderLost(long heardNanos) {
+        if (told != null && heardNanos - toldNanos < Timing.SILENCE) {
+            forkWaits(told.offer(), told.sinceNanos());
+        }
+        told = null;
     }
 
     /**
@@ -212,13 +247,20 @@ final class Arrivals {
                 refusals.aheadOf(chain, clock.getAsLong()));
         acceptedAgeNanos = null;
         refused = false;
-        waiting = reachesLeader ? null : waiting;
+        if (reachesLeader && waiting != null) {
+            told = waiting;
+            toldNanos = clock.getAsLong();
+            waiting = null;
+        }
         return news;
     }
 
-    /** Whether more of a provisional branch may be on its way, even of one that this feed has not heard of. */
+    /** Whether more of a provisional branch may be on its way, even of one that this feed has not heard of, or would not notice. */
     synchronized boolean holdBranch() {
-        return clock.getAsLong() - pauseEndNanos < 0 || open.stream().anyMatch(post -> post.awaited);
+        return stopping
+                || waitingProbes > 0
+                || clock.getAsLong() - pauseEndNanos < 0
+                || open.stream().anyMatch(post -> post.awaited);
     }
 
     /** The newest counts, since the leader drops an offer from before the last word on the head. */

@@ -138,6 +138,7 @@ public final class FeedNode implements AutoCloseable {
                         call -> HeadReports.takeStatus(call, registrar))
                 .monitoring(() -> registrar.current() != null, metrics)
                 .start();
+        resources.add(registrar::stopping);
         LOG.info("{} takes blocks on {}", settings.id(), api.endpoint());
     }
 

@@ -150,15 +150,16 @@ final class Intake {
     private static void offerIfFork(
             List<BlockInfo> line, PostTerms terms, Chain chain, boolean neverServed, Arrivals.Arrival arrival) {
         if (ForkOffers.leavesHead(line, terms, chain, neverServed)) {
-            arrival.offers(new ForkOffer(line.getLast(), chain.headMovedAt()));
+            arrival.offers(ForkOffer.of(line.getLast(), chain));
         }
     }
 
     private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
+        List<BlockInfo> line = blocks.stream().map(Prepared::info).toList();
         for (Prepared block : blocks) {
-            PostTerms place = block.info().equals(last) ? placement : placement.forAncestors();
+            PostTerms place = placement.within(line, block.info(), chain);
             if (block.standing() != Standing.SETTLED) {
                 posts.add(new FromFeed.Register(block.info(), place, 0, block.checkedSettled(), null));
             }

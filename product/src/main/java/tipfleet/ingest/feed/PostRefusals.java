@@ -1,6 +1,7 @@
 package tipfleet.ingest.feed;
 
 import java.io.IOException;
+import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
@@ -25,6 +26,11 @@ final class PostRefusals {
                         "too_far_ahead",
                         "the fleet cannot stage more than %d blocks in a row until its upgrade has ended; retry, or post the branch as a rewind"
                                 .formatted(PostRules.MAX_STAGED_RUN));
+    }
+
+    /** Whether the log has raised the warning itself, or the block is no fork of the present head. */
+    static boolean needsNoOffer(String code) {
+        return Set.of("fork_too_deep", "head_moved", "before_first_block").contains(code);
     }
 
     static ApiException rewinding() {

@@ -69,6 +69,7 @@ final class PublishRoute implements ApiServer.Handler {
     private Intake.Accepted counted(ApiCall call, PostQuery query) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         Arrival arrival = registrar.postBegins(call::clientHasLeft);
+        boolean isAccepted = false;
         boolean willRetry = true;
         try {
             Intake.Accepted accepted = accept(call, query, arrival);
@@ -77,17 +78,20 @@ final class PublishRoute implements ApiServer.Handler {
                 throw PostRefusals.oneCopy();
             }
             registrar.postAccepted(arrival, accepted.line().getLast());
-            willRetry = false;
+            isAccepted = true;
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();
             return accepted;
         } catch (ApiException e) {
             willRetry = e.retryable();
+            if (PostRefusals.needsNoOffer(e.code())) {
+                arrival.offers(null);
+            }
             outcomes.labelValues(e.code()).inc();
             throw e;
         } finally {
-            if (willRetry) {
-                registrar.postFailed(arrival);
+            if (!isAccepted) {
+                registrar.postFailed(arrival, willRetry);
             }
             arrival.close();
         }

@@ -269,17 +269,27 @@ final class Registrar {
         locked(news::signalAll);
     }
 
-    void postFailed(Arrivals.Arrival arrival) {
+    void postFailed(Arrivals.Arrival arrival, boolean willRetry) {
         locked(() -> {
-            arrival.failed();
+            if (willRetry) {
+                arrival.failed();
+            } else {
+                arrival.rejected();
+            }
             tellLeader();
         });
+    }
+
+    /** Call it before the feed stops listening. */
+    void stopping() {
+        arrivals.stop();
+        locked(this::tellLeader);
     }
 
     /** That block of another branch was to replace the head of that chain, and has not. Clients are warned if that lasts. */
     void forkWaits(BlockInfo block, Chain seen) {
         locked(() -> {
-            arrivals.forkWaits(new ForkOffer(block, seen.headMovedAt()));
+            arrivals.forkWaits(ForkOffer.of(block, seen));
             tellLeader();
         });
     }
@@ -343,6 +353,7 @@ final class Registrar {
             }
             claimedTerms.keySet().forEach(link -> link.send(beat));
         });
+        Thread.startVirtualThread(arrivals.probe());
     }
 
     /** Made under the lock, or it could undo what a later registration has told the leader. */
@@ -459,6 +470,7 @@ final class Registrar {
     }
 
     private void follow(@Nullable Outbox<FromFeed> link) {
+        arrivals.leaderLost(heardNanos);
         leader = link;
         subscribed = false;
         copied = false;

@@ -112,21 +112,13 @@ final class Rewinds implements AutoCloseable {
                 && !PostRules.namesAnotherHead(chain, given)
                 && !chain.isHead(line.getFirst().info().parent());
         if (forks) {
-            arrival.offers(new ForkOffer(last, chain.headMovedAt()));
+            arrival.offers(ForkOffer.of(last, chain));
         }
-        try {
-            Receipt.Status status = take(line, query, deep, chain, arrival);
-            if (forks && status == Receipt.Status.STAGED) {
-                registrar.forkWaits(last, chain);
-            }
-            return status;
-        } catch (ApiException e) {
-            // A check says for itself whether it has found a fork.
-            if (e.code().equals("checking_branch")) {
-                arrival.offers(null);
-            }
-            throw e;
+        Receipt.Status status = take(line, query, deep, chain, arrival);
+        if (forks && status == Receipt.Status.STAGED) {
+            registrar.forkWaits(last, chain);
         }
+        return status;
     }
 
     private Receipt.Status take(
@@ -150,7 +142,15 @@ final class Rewinds implements AutoCloseable {
         long order = Objects.requireNonNullElse(given.afterOrder(), chain.headVersion());
         Offer whole = new Offer(last, given.onlyAfter(deep.head()).onlyAfterOrder(order), chain.rewindPermit());
         offer.set(whole);
-        finish(deep, whole, query.rewind() ? SHORT_HOLD : LONG_HOLD, arrival::followsAnother);
+        try {
+            finish(deep, whole, query.rewind() ? SHORT_HOLD : LONG_HOLD, arrival::followsAnother);
+        } catch (ApiException e) {
+            // A check says for itself whether it has found a fork.
+            if (!e.retryable() || e.code().equals("checking_branch")) {
+                arrival.offers(null);
+            }
+            throw e;
+        }
         return Receipt.Status.ACCEPTED;
     }
 

@@ -86,6 +86,7 @@ final class Spool {
 
     private final Path directory;
     private final LongSupplier clock;
+    private final DiskCalls disk;
     private final Map<BlockInfo, Entry> entries = new LinkedHashMap<>();
 
     /** Release 0.4.0 named files by digest alone. They can be read only once a chain gives their blocks' hashes. */
@@ -94,6 +95,7 @@ final class Spool {
     Spool(Path directory, LongSupplier clock) throws IOException {
         this.directory = DurableFiles.createDirectories(directory);
         this.clock = clock;
+        disk = new DiskCalls(clock);
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.toList()) {
                 Matcher name = NAME.matcher(file.getFileName().toString());
@@ -178,18 +180,21 @@ final class Spool {
             for (EncodedBlock block : blocks) {
                 Path draft = draft();
                 drafts.put(block, draft);
-                block.writeTo(draft);
+                disk.run(() -> block.writeTo(draft));
                 written.accept(block, draft);
             }
-            Parallel.mapAll(List.copyOf(drafts.entrySet()), draft -> {
-                DurableFiles.sync(draft.getValue());
-                return Files.move(draft.getValue(), path(draft.getKey().info()), StandardCopyOption.ATOMIC_MOVE);
-            });
+            Parallel.mapAll(
+                    List.copyOf(drafts.entrySet()),
+                    draft -> disk.call(() -> {
+                        DurableFiles.sync(draft.getValue());
+                        return Files.move(
+                                draft.getValue(), path(draft.getKey().info()), StandardCopyOption.ATOMIC_MOVE);
+                    }));
         } catch (IOException | InterruptedException e) {
-            drafts.values().forEach(Spool::delete);
+            disk.cleanUp(() -> drafts.values().forEach(Spool::delete));
             throw e;
         }
-        DurableFiles.sync(directory);
+        disk.run(() -> DurableFiles.sync(directory));
         synchronized (this) {
             blocks.forEach(block -> stored(block.info()));
         }
@@ -197,7 +202,7 @@ final class Spool {
 
     /** A new empty file, which the next start deletes. */
     Path draft() throws IOException {
-        return Files.createTempFile(directory, "draft", ".tmp");
+        return disk.call(() -> Files.createTempFile(directory, "draft", ".tmp"));
     }
 
     /** Durably takes a verified draft as the file of a registered block. */

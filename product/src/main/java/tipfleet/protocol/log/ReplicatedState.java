@@ -239,7 +239,7 @@ public final class ReplicatedState {
         return chain.level() >= FeatureLevel.TWO
                 && offeredFork == null
                 && chain.rewind() == null
-                && offer.headMovedAt() == chain.headMovedAt();
+                && offer.standsIn(chain);
     }
 
     /** A block of another branch that was posted to be the head, and is not yet. */

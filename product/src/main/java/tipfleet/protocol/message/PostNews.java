@@ -29,7 +29,7 @@ public record PostNews(
         return sentAt == null ? now : Math.min(now, sentAt);
     }
 
-    /** @param height {@link #UNREAD} if the post was refused before its blocks were known */
+    /** Its height is {@link #UNREAD} if the post was refused before its blocks were known. */
     public record Refusal(long height, long ageNanos) {
         public static final long UNREAD = Long.MAX_VALUE;
     }

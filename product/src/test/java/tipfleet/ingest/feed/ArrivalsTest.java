@@ -107,7 +107,7 @@ class ArrivalsTest {
 
     @Test
     void aForkWhosePostHangsIsOfferedWithItsAge() {
-        ForkOffer fork = new ForkOffer(half, 1);
+        ForkOffer fork = ForkOffer.of(half, chain);
         begin().offers(fork);
         assertThat(news().fork()).isNull();
 
@@ -143,6 +143,29 @@ class ArrivalsTest {
 
         assertThat(news().acceptedAgeNanos()).isNull();
         assertThat(arrivals.holdBranch()).isTrue();
+    }
+
+    @Test
+    void aFeedThatWouldNotNoticeAPostVouchesForNoSilence() {
+        Runnable overdue = arrivals.probe();
+        assertThat(arrivals.holdBranch()).isTrue();
+        overdue.run();
+        assertThat(arrivals.holdBranch()).isFalse();
+
+        arrivals.stop();
+        assertThat(arrivals.holdBranch()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextLeaderHearsOfAForkThatTheLastMayNotHaveLogged(boolean wasHeardLater) {
+        arrivals.forkWaits(ForkOffer.of(half, chain));
+        assertThat(news().fork()).isNotNull();
+        now += 2 * SECOND;
+
+        arrivals.leaderLost(wasHeardLater ? SECOND : 0);
+
+        assertThat(news().fork() == null).isEqualTo(wasHeardLater);
     }
 
     private void refuse(BlockInfo... line) {

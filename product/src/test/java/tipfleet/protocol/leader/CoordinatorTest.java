@@ -1003,7 +1003,7 @@ class CoordinatorTest implements Effects {
     }
 
     private FromFeed offerOf(BlockInfo rival, long ageNanos) {
-        ForkOffer offer = new ForkOffer(rival, chain().headMovedAt());
+        ForkOffer offer = ForkOffer.of(rival, chain());
         return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of(), null));
     }
 

@@ -15,6 +15,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogStamp;
@@ -131,6 +132,21 @@ class RewindTest extends PostedLog {
         state.apply(new Command.BeginTerm(Terms.of(2, 1)));
 
         assertThat(state.ledgerStatus()).isEqualTo(found ? LedgerStatus.FOLLOWED : LedgerStatus.LOST);
+    }
+
+    @Test
+    void anOfferOfAForkOutlastsANewGenerationButNoMoveOfTheHead() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(3);
+        ForkOffer offer = ForkOffer.of(blocks.childOf(old.get(1)), chain());
+
+        state.apply(new Command.BeginTerm(Terms.of(2, 1)));
+        assertThat(state.isNews(offer)).isTrue();
+
+        post(offer.block(), PostTerms.HEAD);
+        post(old.getLast(), returning());
+        assertThat(chain().isHead(offer.head())).isTrue();
+        assertThat(state.isNews(offer)).isFalse();
     }
 
     @Test
