@@ -19,8 +19,8 @@ Repeating `stateFrom` on each part would make a file that begins inside a state 
 **Found afterwards**, by a model that tried to break it. An export of 0.7.0 has the fleet's `stateFrom` on its past's first line, so marked by hand it gave a state in parts as whole. No state may now begin inside one whose parts have no numbers.
 `publish` missed that the fleet had an export's parent if that was staged, or below a deep fork. And the manual seemed to let an empty archive take a chain's newest file first. That block becomes the fleet's own state, whose balances are served before any older block can contradict it, so only the manual changed.
 
-An export marks an assumed state too, since the fleet has answered from it.
+An export marks an assumed state too, since the fleet has answered from it, and [says that it was assumed](bugs/history/unmarked-state-revives-account.md).
 
-**What no design can tell.** Within one import, an unmarked state above the lowest block has the same bytes as a plain block of another ledger. Exports of 0.7.0 have such blocks, so the manual says to mark them.
+**What no design can tell.** Within one import, an unmarked state above the lowest block has the same bytes as a plain block of another ledger. Exports of 0.7.0 have such blocks, so the manual says to mark them, and an import [refuses those that give themselves away](bugs/history/unmarked-state-revives-account.md).
 
-**Cost.** An export's first line has one more member. Below a fleet, importing a split chain newest first now needs one block of overlap. Below an unmarked block that really is a state, each machine of an older import reads its blocks once more; marking the block avoids that.
+**Cost.** Above block 0, an export's first line has one more member. Below a fleet, importing a split chain newest first now needs one block of overlap. Below an unmarked block that really is a state, each machine of an older import reads its blocks once more; marking the block avoids that.

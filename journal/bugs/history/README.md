@@ -62,3 +62,4 @@
 - [Three results of an import that stopped between its catalog and its mark (one open)](unfinished-import-below-a-fleet.md)
 - [`export` gave no way to print a former tip whose hash had two contents](two-tips-under-one-hash.md)
 - [A catalog that landed just after a put-back hid it](late-catalog-hides-put-back.md)
+- [An unmarked later starting state brought an account back (partly open)](unmarked-state-revives-account.md)

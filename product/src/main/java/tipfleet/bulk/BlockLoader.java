@@ -43,7 +43,7 @@ final class BlockLoader {
 
     private static final int MOST_STARTED = 1_024;
 
-    private record Encoded(EncodedBlock block, StateMarks marks) {}
+    private record Encoded(EncodedBlock block, StateMarks marks, int bystanders) {}
 
     private final ObjectStore archive;
     private final ImportNotes<Note> notes;
@@ -142,12 +142,17 @@ final class BlockLoader {
         private Entry upload(Raw raw, @Nullable Entry noted) throws IOException {
             Hash rawDigest = Hash.sha256(List.of(raw.bytes().array()));
             if (noted != null && noted.raw().equals(rawDigest)) {
-                return new Entry(noted.block(), raw.number(), rawDigest, raw.binary() ? raw.marks() : noted.marks());
+                return new Entry(
+                        noted.block(),
+                        raw.number(),
+                        rawDigest,
+                        raw.binary() ? raw.marks() : noted.marks(),
+                        noted.bystanders());
             }
             Encoded encoded = jobs.compute(() -> encode(raw));
             ImportJobs.retrying(
                     () -> new ArchivedBlocks(archive).stage(encoded.block(), StagedMark.PLAIN, ImportNotes.TIMEOUT));
-            return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.marks());
+            return new Entry(encoded.block().info(), raw.number(), rawDigest, encoded.marks(), encoded.bystanders());
         }
 
         private Encoded encode(Raw raw) throws IOException {
@@ -157,7 +162,8 @@ final class BlockLoader {
                 long binaryBytes = raw.binary() ? raw.bytes().length() : BinaryBlock.size(block);
                 return new Encoded(
                         new BlockEncoder(block.header(), binaryBytes, BlockEncoder.Listener.NONE).finish(block),
-                        parsed.marks());
+                        parsed.marks(),
+                        DoubtfulStates.bystanders(block).size());
             } catch (MalformedBlockException | InvalidBlockException e) {
                 throw new SetupException(label + " " + raw.number() + ": " + e.getMessage(), e);
             }

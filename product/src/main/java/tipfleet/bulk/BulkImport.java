@@ -45,6 +45,7 @@ public final class BulkImport implements AutoCloseable {
     private final Duration silence;
     private @Nullable ImportClaim claim;
     private @Nullable ImportTeam team;
+    private boolean trustsMarks;
     private List<LoadedInput> inputs = List.of();
     private List<LoadedInput> ownInputs = List.of();
 
@@ -71,6 +72,15 @@ public final class BulkImport implements AutoCloseable {
         blockNotes = new ImportNotes<>(archive, new Codec<>(LoadedInput.Note.class));
         inputNotes = new ImportNotes<>(archive, new Codec<>(Loaded.class));
         jobs = new ImportJobs(jobCount);
+    }
+
+    /** Takes every block without a mark for a plain one, however much it looks like a starting state. */
+    public void trustMarks() {
+        trustsMarks = true;
+    }
+
+    boolean trustsMarks() {
+        return trustsMarks;
     }
 
     /** Any thread may ask. */

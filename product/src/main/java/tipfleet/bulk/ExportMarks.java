@@ -29,7 +29,8 @@ public final class ExportMarks {
         }
         state = Objects.requireNonNullElse(state, new StartingState(height, ownStateFrom));
         if (height == state.height()) {
-            return new StateMarks(true, state.stateFrom(), 0);
+            // No block can lie below block 0, so it needs no mark.
+            return new StateMarks(height != 0, state.stateFrom(), 0, state.assumed());
         }
         return height <= state.stateFrom() ? new StateMarks(false, 0, height - state.height()) : StateMarks.NONE;
     }

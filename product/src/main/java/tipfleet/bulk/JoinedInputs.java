@@ -81,6 +81,19 @@ final class JoinedInputs {
         return states.all();
     }
 
+    /** The one that the last block rests on. */
+    StartingState lastState() {
+        return states.last();
+    }
+
+    Entry lastEntry() throws IOException {
+        return open.getFirst().at(height - 1);
+    }
+
+    String lastPlace() throws IOException {
+        return open.getFirst().place(height - 1);
+    }
+
     /** Reads on to that height, and returns a digest of the blocks below it and their marks. It does not depend on their inputs' form. */
     Hash digestBelow(long end) throws IOException {
         visitBelow(end, (_, _) -> {});

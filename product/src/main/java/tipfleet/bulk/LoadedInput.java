@@ -16,8 +16,11 @@ import tipfleet.storage.blockjson.StateMarks;
 record LoadedInput(String label, long firstHeight, long count, List<Hash> notes, BlockInput.Source source) {
     static final int BLOCKS_PER_NOTE = 256;
 
-    /** @param raw the digest of its bytes in the input, by which a repeat knows it without parsing it */
-    record Entry(BlockInfo block, long number, Hash raw, StateMarks marks) {}
+    /**
+     * @param raw the digest of its bytes in the input, by which a repeat knows it without parsing it
+     * @param bystanders see {@link DoubtfulStates#bystanders}
+     */
+    record Entry(BlockInfo block, long number, Hash raw, StateMarks marks, int bystanders) {}
 
     record Note(List<Entry> entries) {}
 

@@ -10,7 +10,7 @@ public final class MarksFrame {
     static final int MAGIC = 0x54465053;
 
     private static final int VERSION = 1;
-    private static final int BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 1;
 
     private MarksFrame() {}
 
@@ -24,6 +24,7 @@ public final class MarksFrame {
                         .putInt(VERSION)
                         .putLong(marks.part())
                         .putLong(marks.stateFrom())
+                        .put((byte) (marks.assumed() ? 1 : 0))
                         .array();
     }
 
@@ -41,6 +42,6 @@ public final class MarksFrame {
         if (part < 0 || stateFrom < 0) {
             throw new IOException("its marks have a negative number");
         }
-        return new StateMarks(part == 0, stateFrom, part);
+        return new StateMarks(part == 0, stateFrom, part, fields.get() != 0);
     }
 }

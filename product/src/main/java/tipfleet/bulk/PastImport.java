@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tipfleet.bulk.ImportManifest.Stage;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.protocol.chain.BlockInfo;
@@ -12,6 +13,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogHash;
+import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
@@ -19,7 +21,10 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.HeightRange;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
 
 /** Adds blocks below the first of a running fleet. Publishing their runs changes no answer, until a tip is marked with that past. */
@@ -68,7 +73,12 @@ public final class PastImport {
         Catalog fleets = new ArchivedCatalogs(archive, chain).read();
         BlockHeader own = fleets.first() == null ? firstBlock(chain).header() : fleets.first();
         long lowest = Math.min(own.height(), fleets.lowestHeight());
-        ImportedPast past = joined(chain, own, lowest);
+        long served = chain.past() == null ? own.height() : chain.past().firstHeight();
+        if (lacksRecords(fleets, own.height())) {
+            indexAgain(chain, own.height());
+        }
+        ImportedPast past = joined(chain, own, lowest, served);
+        new DoubtfulStates(bulk).requireNoneBelow(served);
         if (past.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
             return past;
@@ -76,15 +86,62 @@ public final class PastImport {
 
         requireDistinctHashes(chain, past, lowest);
         Hash content = bulk.blocks().digestBelow(lowest);
-        JoinedInputs blocks = bulk.blocks();
-        Catalog imported = bulk.index(blocks, content, blocks.height() - own.height(), lowest - own.height(), 0);
+        Catalog imported = index(content, lowest, own.height());
         if (lowest == own.height() && bulk.share.number() == 1) {
             new SeamAccounts(archive, imported).compareWith(startingBlocks(chain, own), differences);
         }
         bulk.team().meetAt(Stage.INDEXED);
         bulk.claim().decide("below-" + lowest, content);
         publish(below(own, imported), lowest);
+        if (lacksRecords(imported, own.height())) {
+            throw new IOException(
+                    "the archive has lost this import's runs, as when a backup is put in its place; run it again");
+        }
         return past;
+    }
+
+    private Catalog index(Hash content, long end, long ownHeight) throws IOException {
+        JoinedInputs blocks = bulk.blocks();
+        return bulk.index(blocks, content, blocks.height() - ownHeight, end - ownHeight, 0);
+    }
+
+    /** Whether the archive has neither copy of some imported block records that the inputs reach. */
+    private boolean lacksRecords(Catalog catalog, long ownHeight) throws IOException {
+        JoinedInputs blocks = bulk.blocks();
+        HeightRange given =
+                new HeightRange(blocks.height(), Math.min(ownHeight, blocks.height() + blocks.remaining()) - 1);
+        for (SizedRun each : catalog.runs(Indexes.BLOCKS)) {
+            if (given.contains(each.run().first()) && given.contains(each.run().last())) {
+                for (Part part : each.run().parts().toList()) {
+                    if (archive.stat(ArchivedRuns.key(part), ImportNotes.TIMEOUT)
+                                    .isEmpty()
+                            && archive.stat(ArchivedRuns.spareKey(part), ImportNotes.TIMEOUT)
+                                    .isEmpty()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A put-back may have taken an import's runs before any replica had them. They are named for their content, so only the same blocks
+     * make them again. That import ended where the fleet's history then began.
+     */
+    private void indexAgain(Chain chain, long ownHeight) throws IOException {
+        JoinedInputs blocks = bulk.blocks();
+        long reached = blocks.height() + blocks.remaining();
+        long end = Stream.concat(
+                        Stream.ofNullable(chain.past())
+                                .flatMap(past -> past.states().stream())
+                                .map(StartingState::height),
+                        Stream.of(ownHeight))
+                .filter(height -> height <= reached)
+                .reduce(blocks.height(), Math::max);
+        if (end > blocks.height()) {
+            var _ = index(blocks.digestBelow(end), end, ownHeight);
+        }
     }
 
     /** The catalog of a past. The fleet's starting state replaces all its balances. */
@@ -117,10 +174,9 @@ public final class PastImport {
     }
 
     /** The past with the inputs. They must join the fleet's lowest block, and have the fleet's blocks wherever both have a final one. */
-    private ImportedPast joined(Chain chain, BlockHeader own, long lowest) throws IOException {
+    private ImportedPast joined(Chain chain, BlockHeader own, long lowest, long served) throws IOException {
         JoinedInputs blocks = bulk.blocks();
         long first = blocks.height();
-        long served = chain.past() == null ? own.height() : chain.past().firstHeight();
         // The catalog of an unfinished import has its blocks, but only the inputs have their marks.
         long end = Math.max(served, lowest);
         if (first >= own.height()) {

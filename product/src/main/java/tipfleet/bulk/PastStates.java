@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Gatherers;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ImportedPast;
@@ -19,7 +18,6 @@ import tipfleet.protocol.chain.StartingState;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.catalog.ArchivedLog;
 
@@ -32,11 +30,11 @@ import tipfleet.storage.catalog.ArchivedLog;
  * the mark.
  */
 final class PastStates {
-    private static final int BLOCKS_PER_LOOK = 1_024;
 
     private final BulkImport bulk;
     private final Chain chain;
     private final ArchivedLog log;
+    private final EarlierAccounts earlier;
     private final long ownHeight;
     private final long first;
 
@@ -54,6 +52,7 @@ final class PastStates {
         this.chain = chain;
         this.ownHeight = ownHeight;
         log = new ArchivedLog(bulk.archive, chain);
+        earlier = new EarlierAccounts(bulk, this::blocks);
         served = chain.past() == null ? ownHeight : chain.past().firstHeight();
         JoinedInputs blocks = bulk.blocks();
         first = blocks.height();
@@ -82,6 +81,10 @@ final class PastStates {
         } else if (ours.height() == height && (theirs.height() == height || !ours.assumed())) {
             if (theirs.height() != height || theirs.lastHeight() != ours.lastHeight()) {
                 throw otherMarks(height);
+            } else if (theirs.assumed() && !ours.assumed() && first >= served) {
+                throw new SetupException(
+                        "an earlier import has published block %d with no mark, which it can get only together with older blocks"
+                                .formatted(height));
             }
             joined.put(height, theirs.assumed() ? ours : theirs);
         }
@@ -123,25 +126,7 @@ final class PastStates {
 
     /** An account that a state in that one block would empty. */
     private Optional<Address> droppedAt(long height) throws IOException {
-        bulk.progress.doing("comparing block " + height + " with the accounts below it");
-        Set<Address> settled = new HashSet<>();
-        read(blocks(height, height + 1).getFirst()).accounts().forEach(account -> settled.add(account.address()));
-        long bottom = at(joined, height - 1).height();
-        for (long end = height; end > bottom; end -= BLOCKS_PER_LOOK) {
-            for (List<BlockInfo> some : blocks(Math.max(bottom, end - BLOCKS_PER_LOOK), end).reversed().stream()
-                    .gather(Gatherers.windowFixed(bulk.jobs.count))
-                    .toList()) {
-                for (List<Account> accounts :
-                        Parallel.map(some, some.size(), block -> read(block).accounts())) {
-                    for (Account account : accounts) {
-                        if (settled.add(account.address()) && !account.equals(Account.unknown(account.address()))) {
-                            return Optional.of(account.address());
-                        }
-                    }
-                }
-            }
-        }
-        return Optional.empty();
+        return earlier.droppedAt(height, at(joined, height - 1).height());
     }
 
     private List<BlockInfo> blocks(long from, long end) throws IOException {
@@ -157,8 +142,8 @@ final class PastStates {
         if (!state.assumed()) {
             return true;
         }
-        Block changes = read(input);
-        Block whole = read(published);
+        Block changes = earlier.read(input);
+        Block whole = earlier.read(published);
         Map<Address, Account> listed = new HashMap<>();
         whole.accounts().forEach(account -> listed.put(account.address(), account));
         return input.header().equals(published.header())
@@ -167,10 +152,6 @@ final class PastStates {
                 && changes.accounts().stream()
                         .allMatch(each ->
                                 each.equals(listed.getOrDefault(each.address(), Account.unknown(each.address()))));
-    }
-
-    private Block read(BlockInfo block) throws IOException {
-        return ImportJobs.retrying(() -> SeamAccounts.read(bulk.archive, block));
     }
 
     private static StartingState at(NavigableMap<Long, StartingState> states, long height) {

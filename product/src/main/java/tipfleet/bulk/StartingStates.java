@@ -22,6 +22,9 @@ final class StartingStates {
     /** Whether the last state's parts have had numbers so far. */
     private boolean isNumbered;
 
+    /** Whether a mark has said for certain that the last state is one. */
+    private boolean isMarked;
+
     StartingStates(long firstHeight, long endHeight) {
         states.add(StartingState.assumedAt(firstHeight));
         this.endHeight = endHeight;
@@ -29,9 +32,12 @@ final class StartingStates {
 
     /** Throws unless the marks have one meaning, and show that a state's part belongs to it. */
     void take(long height, List<Copy> copies) {
+        boolean isPlainInOne = copies.stream()
+                .anyMatch(copy -> copy.inputHeight() < height && !copy.marks().begins());
         for (Copy copy : copies) {
-            if (begins(height, copy)) {
-                begin(new StartingState(height, copy.marks().stateFrom()), copy.place());
+            boolean isAssumed = copy.marks().assumed() && copy.marks().stateFrom() == 0;
+            if (begins(height, copy) && !(isAssumed && (isPlainInOne || last().height() == height))) {
+                begin(new StartingState(height, copy.marks().stateFrom(), isAssumed), copy.place());
             }
         }
 
@@ -91,7 +97,7 @@ final class StartingStates {
                     .formatted(place, state.stateFrom(), endHeight - 1));
         } else if (state.height() == last().height()) {
             StartingState other = states.removeLast();
-            if (!other.assumed() && other.lastHeight() != state.lastHeight()) {
+            if (isMarked && other.lastHeight() != state.lastHeight()) {
                 throw new SetupException(place + ": another input gives that block another stateFrom");
             }
         } else if (state.height() <= last().stateFrom() && !isNumbered) {
@@ -100,6 +106,7 @@ final class StartingStates {
                                     + " stateFrom to the first block of the state that it ends")
                             .formatted(place, last().height()));
         }
+        isMarked = !state.assumed();
         states.add(state);
         requireFew(states.size() - 1);
     }

@@ -65,6 +65,11 @@ final class ImportCommand implements Callable<Integer> {
             description = "Be machine K of N, which each read their own files and then share the indexing.")
     private @Nullable ImportShare share;
 
+    @Option(
+            names = "--trust-marks",
+            description = "Take a block without stateBegins for a plain one, even if it looks like a starting state.")
+    private boolean trustMarks;
+
     @Option(names = "--rpc", paramLabel = "URL", description = "Read blocks from this Ethereum node, as `follow` does.")
     private @Nullable URI node;
 
@@ -144,6 +149,9 @@ final class ImportCommand implements Callable<Integer> {
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = timer.scheduleAtFixedRate(
                     () -> System.err.println(bulk.progress()), REPORT_SECONDS, REPORT_SECONDS, TimeUnit.SECONDS);
+            if (trustMarks) {
+                bulk.trustMarks();
+            }
             return work.with(bulk);
         }
     }

@@ -48,6 +48,8 @@ abstract class ImportFixture {
     /** So short that a killed import is soon replaced. */
     Duration silence = Duration.ofMillis(400);
 
+    boolean trustsMarks;
+
     @TempDir
     Path folder;
 
@@ -71,6 +73,9 @@ abstract class ImportFixture {
     BlockInfo run(ObjectStore store, ImportShare share, List<Path> files) throws IOException {
         try (BulkImport bulk =
                 new BulkImport(store, FLEET, TINY, share, 2, Files.createTempDirectory(folder, "scratch"), silence)) {
+            if (trustsMarks) {
+                bulk.trustMarks();
+            }
             return new FirstImport(bulk)
                     .run(files.stream().<BlockInput>map(InputFile::new).toList());
         }

@@ -3,6 +3,7 @@ package tipfleet.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tipfleet.serving.api.Sample.ALICE;
 import static tipfleet.serving.api.Sample.BOB;
 
@@ -11,9 +12,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
@@ -25,10 +29,12 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.store.BlockExport;
+import tipfleet.testing.KnownIssue;
 
 /** A chain with several starting states. */
 class StartingStatesTest extends ImportFixture {
@@ -64,11 +70,87 @@ class StartingStatesTest extends ImportFixture {
     /** Without the marks, an import that has older blocks too gives their accounts back. */
     @Test
     void anExportKeepsEveryStateBesideOlderBlocks() throws IOException {
-        run(archive, file("a", lines(3, 6) + state(6, 0) + lines(7, 10)));
+        run(archive, file("a", state(3, 0) + lines(4, 6) + state(6, 0) + lines(7, 10)));
         Path exported = file("exported", export(ArchiveRecords.newestChain(archive), false));
 
         assertThat(imported(file("older", lines(0, 3)), exported).past())
                 .isEqualTo(ImportedPast.of(List.of(StartingState.assumedAt(100), new StartingState(103, 0)), 106));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExportSaysThatAStateWasOnlyAssumed(boolean binary) throws IOException {
+        run(archive, file("a", lines(3, 6) + state(6, 0) + lines(7, 10)));
+        Chain chain = ArchiveRecords.newestChain(archive);
+        Path exported = file("exported", export(chain, binary));
+
+        assertThat(imported(exported)).isEqualTo(chain);
+        assertThatThrownBy(() -> imported(file("older", lines(0, 3)), exported))
+                .hasMessageContaining("was the unmarked first block of an import");
+        assertThat(imported(file("overlapping", lines(0, 4)), exported).past().states())
+                .containsExactly(StartingState.assumedAt(100));
+    }
+
+    @Test
+    void aChainFromBlock0IsExportedAsItWasPosted() throws Exception {
+        Account alice = new Account(ALICE, Amount.of(7), 0);
+        String posted = plain(0, alice) + plain(1) + plain(2);
+        run(
+                archive,
+                file("a", posted + "{\"stateBegins\":true," + plain(3, alice).substring(1)));
+        Chain chain = ArchiveRecords.newestChain(archive);
+        String exported = new String(export(chain, false), UTF_8);
+
+        assertThat(exported).startsWith(posted);
+        assertThat(MarksFrame.of(new ExportMarks(chain).next(0))).isEmpty();
+        assertThat(chain.past().states()).containsExactly(new StartingState(0, 0, false));
+        assertThat(posts(exported)).hasSize(4);
+        assertThat(imported(file("spread", "{\"stateFrom\":1," + posted.substring(1)))
+                        .tip()
+                        .finality()
+                        .stateFrom())
+                .isEqualTo(1);
+    }
+
+    /** Release 0.7.0 exported a fleet with a past in that form. */
+    @Test
+    void anUnmarkedBlockThatRepeatsTheAccountsButDropsOneIsRefused() throws IOException {
+        Account[] all = random.addresses.stream()
+                .limit(8)
+                .map(address -> new Account(address, Amount.of(7), 0))
+                .toArray(Account[]::new);
+        String past = plain(0, all) + plain(1) + plain(2);
+        String drops = plain(3, Arrays.copyOf(all, 7)) + plain(4);
+
+        assertRefused("one, line 4 has no mark, .* lacks " + all[7].address(), file("one", past + drops));
+        assertRefused("own, line 1 has no mark", file("past", past), file("own", drops));
+        assertThat(imported(file("marked", past + "{\"stateBegins\":true," + drops.substring(1)))
+                        .past())
+                .isNotNull();
+        assertThat(imported(file("whole", past + plain(3, all) + plain(4))).past())
+                .isNull();
+        Account[] changed = Arrays.stream(all, 0, 7)
+                .map(account -> new Account(account.address(), Amount.of(8), 0))
+                .toArray(Account[]::new);
+        assertThat(imported(file("rewards", past + plain(3, changed))).past()).isNull();
+        trustsMarks = true;
+        assertThat(imported(file("trusted", past + drops)).past()).isNull();
+    }
+
+    /** It has the bytes of a plain block that changes nothing. */
+    @Test
+    void anUnmarkedStateThatRepeatsTooFewAccountsIsNoticed() throws IOException {
+        Account alice = new Account(ALICE, Amount.of(7), 0);
+        Path export = file("a", plain(0, alice, new Account(BOB, Amount.of(7), 0)) + plain(1, alice));
+
+        Throwable refusal = catchThrowable(() -> imported(export));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNotNull());
+    }
+
+    private static String plain(int height, Account... accounts) throws IOException {
+        return line(new Block(
+                height, Sample.hash(height + 1), Sample.hash(height), 0, List.of(), List.of(accounts), Bytes.EMPTY));
     }
 
     @Test

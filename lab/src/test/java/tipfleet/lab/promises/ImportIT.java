@@ -122,9 +122,12 @@ class ImportIT {
                             .toList()
                             .reversed())
                     .isEqualTo(tip.chain()
-                            .map(block -> block.height() == 1_000 || block.height() == 1_300
-                                    ? block.json().put("stateBegins", true)
-                                    : block.json())
+                            .map(block -> switch ((int) block.height()) {
+                                case 1_000 ->
+                                    block.json().put("stateBegins", true).put("stateAssumed", true);
+                                case 1_300 -> block.json().put("stateBegins", true);
+                                default -> block.json();
+                            })
                             .toList());
 
             restoreFromABackup(fleet);

@@ -115,7 +115,6 @@ class StoredFleetIT {
                 .orElseThrow();
 
         Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
-        ((ObjectNode) chain.getFirst()).put("stateBegins", true);
         if (release.equals("0.7.0")) {
             // That fleet began here, and imported its past.
             ((ObjectNode) chain.get(100)).put("stateBegins", true);

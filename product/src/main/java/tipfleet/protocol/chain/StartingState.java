@@ -8,6 +8,11 @@ package tipfleet.protocol.chain;
  * @param assumed no mark said so: the block was only the lowest of its import, and may have been cut from a longer chain
  */
 public record StartingState(long height, long stateFrom, boolean assumed) {
+    /** No block can lie below block 0. */
+    public StartingState {
+        assumed &= height != 0;
+    }
+
     public StartingState(long height, long stateFrom) {
         this(height, stateFrom, false);
     }

@@ -26,6 +26,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class BlockJson {
     static final String STATE_FROM = "stateFrom";
     static final String STATE_BEGINS = "stateBegins";
+    static final String STATE_ASSUMED = "stateAssumed";
     static final String STATE_PART = "statePart";
     static final String HEAD = "head";
 
@@ -156,6 +157,9 @@ public final class BlockJson {
             json.writeNumberProperty("time", block.time());
             if (exported.marks().begins()) {
                 json.writeBooleanProperty(STATE_BEGINS, true);
+            }
+            if (exported.marks().assumed()) {
+                json.writeBooleanProperty(STATE_ASSUMED, true);
             }
             if (exported.stateFrom() != 0) {
                 json.writeNumberProperty(STATE_FROM, exported.stateFrom());

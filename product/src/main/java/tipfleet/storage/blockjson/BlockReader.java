@@ -42,6 +42,7 @@ final class BlockReader {
 
     private long stateFrom;
     private boolean stateBegins;
+    private boolean stateAssumed;
     private long statePart;
     private @Nullable Boolean head;
 
@@ -58,7 +59,9 @@ final class BlockReader {
         BlockReader reader = new BlockReader(json, true);
         Block block = reader.block();
         return new BlockJson.Exported(
-                block, new StateMarks(reader.stateBegins, reader.stateFrom, reader.statePart), reader.head);
+                block,
+                new StateMarks(reader.stateBegins, reader.stateFrom, reader.statePart, reader.stateAssumed),
+                reader.head);
     }
 
     private Block block() {
@@ -82,6 +85,7 @@ final class BlockReader {
                 case String other when exported && other.equals(BlockJson.STATE_FROM) -> stateFrom = wholeNumber();
                 case String other when exported && other.equals(BlockJson.HEAD) -> head = truth();
                 case String other when exported && other.equals(BlockJson.STATE_BEGINS) -> stateBegins = truth();
+                case String other when exported && other.equals(BlockJson.STATE_ASSUMED) -> stateAssumed = truth();
                 case String other when exported && other.equals(BlockJson.STATE_PART) -> statePart = wholeNumber();
                 default -> json.skipChildren();
             }

@@ -26,7 +26,7 @@ final class PostableStates {
         Block block = next.block();
         boolean isFirst = last == null;
         if (!block.parent().equals(last)) {
-            accounts = isFirst && next.marks().begins() ? new HashSet<>() : null;
+            accounts = isFirst && (next.marks().begins() || block.height() == 0) ? new HashSet<>() : null;
         }
         last = block.hash();
 

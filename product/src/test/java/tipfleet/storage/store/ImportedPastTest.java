@@ -147,6 +147,36 @@ class ImportedPastTest {
     }
 
     @Test
+    void aRepeatThatOnlyMarksTheLowestBlockIsRefused() throws IOException {
+        startWithAnAccountThatBlock98Lacks();
+        fleet.past = importBlocks(past.subList(88, 90));
+
+        markBlock98(true);
+
+        assertThatThrownBy(() -> importBlocks(past.subList(88, 90))).hasMessageContaining("only together with older");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepeatMakesAgainTheRunsThatAPutBackTookBeforeAnyReplicaHadThem(boolean wasMarked) throws IOException {
+        start(7, 1, 2);
+        List<String> backedUp = fleet.bucket.keys();
+        ImportedPast lost = importBlocks(past.subList(84, 90));
+        fleet.past = wasMarked ? lost : null;
+        for (String key : fleet.bucket.keys()) {
+            if (!backedUp.contains(key) && !key.startsWith("catalogs/")) {
+                fleet.bucket.delete(key, Archives.TIMEOUT);
+            }
+        }
+
+        fleet.past = importBlocks(past.subList(84, 90));
+
+        fleet.round();
+        assertThat(fleet.past).isEqualTo(lost);
+        assertThat(refusals(lost)).isZero();
+    }
+
+    @Test
     void anOlderImportThatOverlapsAStartingStateCanBeRepeatedButNotCorrected() throws IOException {
         start(10, 1, 2);
         Block plain = listingItsParties(past.get(88));

@@ -1,0 +1,25 @@
+# An unmarked later starting state brought an account back (partly open)
+
+Found by models that tested imports. Release 0.7.0 exported a fleet with a past as one chain with no marks. Imported again, the fleet's own state counted as a plain block, and an account that it had dropped kept its old balance.
+
+**What the evidence is.** The old archive knows where the fleet's own blocks begin, so a new export is right. The file alone proves nothing: a state has the bytes of a plain block that lists some accounts needlessly.
+Refusing every block that lacks an earlier account would refuse every ledger. But a state gives itself away: it lists accounts that it did not change, and a publisher has no reason to.
+
+**Fix.** `DoubtfulStates` reads back each block that lists four times the usual number of accounts that no transaction names. If it repeats most of the recent accounts, at least four, and lacks one that is not empty, the import ends with 2.
+It never decides that a block is a state, which is how [the earlier guess](starting-states-are-guessed.md) went wrong. The operator marks it, or gives `--trust-marks`.
+
+**What stays.** A state of very few accounts cannot be told from a block that lists a few which it only touched. A part of a state repeats only its share of the accounts, and a true part may repeat what the block before it changed, so parts are not judged.
+
+**Cost.** One more pass over the import's notes, and a few blocks read for each suspect. A suspect that drops nothing has all blocks below it read once more. A publisher that lists many unchanged accounts may need the option.
+
+## Leads from the same reading
+
+| Lead | Result |
+| --- | --- |
+| An export printed an assumed state as a certain one, so older blocks were joined to it unchecked. | It now has `stateAssumed`, and such a join is refused if the two meanings differ. Leaving the mark out would stop `publish` from taking that export. |
+| A repeat that only added `stateBegins` ended with 0, and recorded nothing. | It ends with 2. The mark matters only beside older blocks, and is recorded with them. |
+| Every export's first line had a new member, which broke programs that compare it with their posts. | Nothing can lie below block 0, so it has no mark, and is never assumed. |
+| `PastProof` may not hold for runs that 0.7.0 imported. | Not so, by that release's source: it too named imported runs for their content, and no replica merged those of assets. |
+
+**Tests.** In `StartingStatesTest`: `anUnmarkedBlockThatRepeatsTheAccountsButDropsOneIsRefused`, `anExportSaysThatAStateWasOnlyAssumed`, `aChainFromBlock0IsExportedAsItWasPosted`, and
+`anUnmarkedStateThatRepeatsTooFewAccountsIsNoticed`, which is expected to fail. `ImportedPastTest.aRepeatThatOnlyMarksTheLowestBlockIsRefused`.
