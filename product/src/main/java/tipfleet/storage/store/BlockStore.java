@@ -465,6 +465,7 @@ public final class BlockStore implements AutoCloseable {
                 }
             }
         }
+        sealed.scans().events().keepUp(keeper.window().indexedBlocks());
         keeper.add(block, verified);
     }
 

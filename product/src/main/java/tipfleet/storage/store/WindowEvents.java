@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.stream.Stream;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -29,6 +31,9 @@ import tipfleet.storage.search.SlowReads;
 final class WindowEvents {
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 4;
     private static final int TRANSACTIONS_PER_TURN = 512;
+
+    /** A query can read about so many full blocks of logs before it must refuse. */
+    private static final int MOST_UNREAD = 2;
 
     private final BlockFiles files;
     private final Set<BlockInfo> tried = ConcurrentHashMap.newKeySet();
@@ -94,8 +99,21 @@ final class WindowEvents {
 
     /** Whether a history would have to wait for one of those blocks, which the task is still to read. */
     boolean lacksParties(Set<IndexedBlock> window) {
+        return unread(window).findAny().isPresent();
+    }
+
+    /** For an import, which does a share of the task's work while that is behind. So a burst cannot leave histories ever more to wait for. */
+    void keepUp(Set<IndexedBlock> window) {
+        List<BlockInfo> unread = unread(window).toList();
+        if (unread.size() >= MOST_UNREAD) {
+            unread.stream().filter(tried::add).findFirst().ifPresent(this::readAhead);
+        }
+    }
+
+    private Stream<BlockInfo> unread(Set<IndexedBlock> window) {
         return window.stream()
-                .anyMatch(block -> block.hasMember() && !tried.contains(block.info()) && files.isLocal(block.info()));
+                .filter(block -> block.hasMember() && !tried.contains(block.info()) && files.isLocal(block.info()))
+                .map(IndexedBlock::info);
     }
 
     /** Forgets the blocks that have left the window, and reads its newest that is still unread. */
@@ -111,14 +129,18 @@ final class WindowEvents {
         if (next == null) {
             return TaskStep.IDLE;
         }
+        readAhead(next);
+        tried.add(next);
+        return TaskStep.WORKED;
+    }
+
+    private void readAhead(BlockInfo block) {
         try {
-            if (read.getIfPresent(next) == null) {
-                read.put(next, CompletableFuture.completedFuture(read(next)));
+            if (read.getIfPresent(block) == null) {
+                read.put(block, CompletableFuture.completedFuture(read(block)));
             }
         } catch (IOException _) {
             // The damage has been noted, and a query reads the block once it is mended.
         }
-        tried.add(next);
-        return TaskStep.WORKED;
     }
 }

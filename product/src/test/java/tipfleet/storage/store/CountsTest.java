@@ -1,5 +1,9 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.search.SlowReads;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -130,6 +134,28 @@ class CountsTest {
                 new BlockFile(block.info(), (position, into) -> block.bytes().get((int) position, into)), () -> {});
 
         assertThat(events.derivedParties().sizeBytes()).isPositive().isLessThan(events.sizeBytes() / 8);
+    }
+
+    @Test
+    void aBurstThatOutrunsTheReadingOfLogsLeavesACountOnlyTwoBlocksToWaitFor() throws IOException {
+        fleet.skippedTasks.addAll(List.of("events", "seal"));
+        TokenLedger ledger = new TokenLedger();
+        for (int block = 0; block < 12; block++) {
+            fleet.repost(ledger.next(2_000));
+        }
+        fleet.grow(12);
+
+        AtomicInteger waits = new AtomicInteger();
+        LongSupplier deadlineNanos = () -> {
+            waits.incrementAndGet();
+            return System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        };
+
+        try (Snapshot snapshot = pinTip()) {
+            SlowReads.allow(deadlineNanos, () -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED));
+        }
+
+        assertThat(waits).hasValueLessThanOrEqualTo(2);
     }
 
     @Test
