@@ -1045,6 +1045,7 @@ components:
     AnyCaseAddress: {type: string, pattern: '^0[xX][0-9a-fA-F]{40}$'}
     Amount: {type: string, pattern: '^[0-9]+$', description: 'Decimal, up to 2^256-1.'}
     Count: {type: integer, format: int64, minimum: 0}
+    Nonce: {type: integer, format: int64, minimum: 0, description: 'Unsigned. It passes 2^63-1 only on a ledger that has set it so, as a test chain may.'}
     BlockText: {type: string, pattern: '^[0-9]+:0x[0-9a-f]{64}$', description: 'HEIGHT:HASH'}
     BlockName:
       type: object
@@ -1150,7 +1151,7 @@ components:
         to: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$'}
         value: {$ref: '#/components/schemas/Amount'}
         fee: {$ref: '#/components/schemas/Amount'}
-        nonce: {$ref: '#/components/schemas/Count'}
+        nonce: {$ref: '#/components/schemas/Nonce'}
         status: {$ref: '#/components/schemas/Outcome'}
         data: {type: string, pattern: '^0x[0-9a-f]*$'}
         transfers: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
@@ -1208,7 +1209,7 @@ components:
       properties:
         address: {$ref: '#/components/schemas/Address'}
         balance: {$ref: '#/components/schemas/Amount'}
-        nonce: {$ref: '#/components/schemas/Count'}
+        nonce: {$ref: '#/components/schemas/Nonce'}
         asOf: {$ref: '#/components/schemas/BlockName'}
     AccountList:
       type: object
@@ -1429,7 +1430,7 @@ components:
               to: {type: [string, 'null'], pattern: '^0[xX][0-9a-fA-F]{40}$'}
               value: {$ref: '#/components/schemas/Amount'}
               fee: {$ref: '#/components/schemas/Amount'}
-              nonce: {$ref: '#/components/schemas/Count'}
+              nonce: {$ref: '#/components/schemas/Nonce'}
               status: {$ref: '#/components/schemas/Outcome'}
               data: {type: string, pattern: '^0[xX][0-9a-fA-F]*$', default: '0x'}
               transfers:
@@ -1453,7 +1454,7 @@ components:
             properties:
               address: {$ref: '#/components/schemas/AnyCaseAddress'}
               balance: {$ref: '#/components/schemas/Amount'}
-              nonce: {$ref: '#/components/schemas/Count'}
+              nonce: {$ref: '#/components/schemas/Nonce'}
     Fleet:
       type: object
       required: [leader, tip, replicas]

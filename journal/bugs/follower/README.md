@@ -30,6 +30,7 @@
 - [A fork from before the follower's start was followed only at its next block](fork-before-the-start.md)
 - [After a node had hung, the tip stood for up to as long again](long-wait-after-hang.md)
 - [One transaction with very many logs stops the follower](many-logs-stop-follower.md)
+- [A nonce of 2^63 or more stopped the follower](large-nonce-stops-follower.md)
 - [With a slightly slow node, a follower that fell 16 blocks behind never caught up](never-catches-up.md)
 - [A follower whose only node had another, shorter chain called it far behind, and did not exit](other-chain-no-exit.md)
 - [A deep fork raised no alarm if the node had dropped the fleet's first block](pruned-node-hides-deep-fork.md)

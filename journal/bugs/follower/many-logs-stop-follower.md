@@ -8,8 +8,6 @@ Found by a model that tested the clients, on anvil with a raised gas limit. A tr
 leaving logs out would be a wrong answer. A fix needs transactions that are stored and served in pieces, which is a new format. No answer is wrong meanwhile, and a chain that keeps one
 transaction under 60 million gas, as mainnet does, cannot reach the limit. The manual now names it.
 
-**Test.** `LyingNodeIT.aTransactionWithMoreLogsThanTheFleetStoresIsPassed`, which is expected to fail.
+Two shorter ways were weighed. Compressing the member would not lower what a query must hold. Splitting the transaction would show transactions that the ledger never had.
 
-A nonce of 2^63 or more, which `anvil_setNonce` can make, is over the format's limit too, and stops the follower with a message that names the account. It stays because no
-transaction can get there: an account would have to send 2^63 of them, or be given the nonce in a genesis file. Taking it would change every reader and writer of a nonce, and replicas
-of the last release would refuse the block. That is `BranchReaderTest.aNonceOfSixtyFourBitsIsPassed`.
+**Test.** `LyingNodeIT.aTransactionWithMoreLogsThanTheFleetStoresIsPassed`, which is expected to fail.

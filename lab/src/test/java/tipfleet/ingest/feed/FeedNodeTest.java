@@ -146,6 +146,15 @@ class FeedNodeTest {
     }
 
     @Test
+    void aNonceThatTheLastReleaseCannotReadWaitsForTheUpgrade() {
+        Block child = blocks.child(first, 0);
+        List<Account> accounts = List.of(new Account(new Address(1, 2, 3), Amount.ZERO, Long.MIN_VALUE));
+        Block large = new Block(child.height(), child.hash(), child.parent(), child.time(), List.of(), accounts, Bytes.EMPTY);
+
+        assertThatThrownBy(() -> client.publish(large)).hasMessageContaining("until every node runs release 0.8.0");
+    }
+
+    @Test
     void aBranchThatIsTooLongToStageBecomesTheHeadOnTheWay() throws Exception {
         coordinator.maxAhead = 100;
         List<Block> branch = line(first, 40);

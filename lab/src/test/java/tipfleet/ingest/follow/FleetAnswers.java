@@ -79,7 +79,7 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
         assertThat(history.findValuesAsString("hash").contains(hash)).isEqualTo(stands);
     }
 
-    private JsonNode get(String path) throws IOException {
+    JsonNode get(String path) throws IOException {
         try (InputStream body = url.resolve(path).toURL().openStream()) {
             return JSON.readTree(body).path("data");
         }

@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -98,6 +99,22 @@ class FollowerIT extends FollowerFixture {
             }
             answers().assertCatchesUp();
         }
+    }
+
+    @Test
+    void aNonceOfSixtyFourBitsIsServedAsTheNodeHasIt() throws Exception {
+        anvil.mine();
+        follow();
+        answers().awaitTip();
+        anvil.call("anvil_setNonce", Anvil.SENDER, "0xfffffffffffffff0");
+        anvil.mine();
+        anvil.create(Evm.DESTROY_SELF);
+        anvil.mine();
+
+        answers().assertCatchesUp();
+        assertThat(answers().get("/v1/accounts/" + Anvil.SENDER).path("nonce")).hasToString("18446744073709551601");
+        assertThat(answers().get("/v1/transactions/" + anvil.transactions.getLast()).path("nonce"))
+                .hasToString("18446744073709551600");
     }
 
     @Test

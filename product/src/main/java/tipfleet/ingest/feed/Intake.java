@@ -1,5 +1,6 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +102,9 @@ final class Intake {
         if (placement.afterOrder() != null && chain.level() < FeatureLevel.ONE) {
             throw ApiException.badRequest(
                     "afterOrder: the fleet gives no headOrder until every node runs release 0.7.0");
+        }
+        if (chain.level() < FeatureLevel.TWO && line.stream().map(Posted::block).anyMatch(Nonces::needLevelTwo)) {
+            throw ApiException.badRequest("nonce: must be below 2^63 until every node runs release 0.8.0");
         }
         // The log looks at the marks only of a block that it does not know.
         if (!placement.finality().fits(line.getLast().block().height())) {

@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -206,7 +207,7 @@ final class ChangedAccounts {
     }
 
     private boolean authorized(Address authority, long nonce) {
-        return authorizations.contains(new Authorization(authority, BigInteger.valueOf(nonce)));
+        return authorizations.contains(new Authorization(authority, Nonces.toBigInteger(nonce)));
     }
 
     private static BigInteger balance(Map<Address, Account> accounts, Address address) {

@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import static tipfleet.ingest.follow.Encoding.bytes;
 import static tipfleet.ingest.follow.Encoding.listOf;
 import static tipfleet.ingest.follow.Encoding.struct;
@@ -91,14 +92,11 @@ final class CheckedTransaction {
     }
 
     long nonce() {
-        return ReplyFields.number(transaction, "nonce");
+        return ReplyFields.nonce(transaction.path("nonce"));
     }
 
     /** A deposit's nonce is no part of what is hashed, but decides which contract it creates. */
     void setDepositNonce(long nonce) {
-        if (nonce < 0) {
-            throw new NodeException("the node traced a negative nonce for the deposit " + hash());
-        }
         transaction.put("nonce", Quantity.format(nonce));
         receipt.put("contractAddress", createdContract());
     }
@@ -263,7 +261,7 @@ final class CheckedTransaction {
 
     private @Nullable String createdContract() {
         return creates()
-                ? Keccak.address(Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(nonce())))
+                ? Keccak.address(Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(Nonces.toBigInteger(nonce()))))
                         .toString()
                 : null;
     }

@@ -150,7 +150,7 @@ final class EthereumNode implements FleetTree.Headers {
                     new Account(
                             question.address(),
                             Amount.of(ReplyFields.quantityOf(results.next(), "balance")),
-                            nonce(results.next(), question)));
+                            ReplyFields.nonce(results.next())));
         }
         return accounts;
     }
@@ -190,14 +190,6 @@ final class EthereumNode implements FleetTree.Headers {
         }
     }
 
-    private static long nonce(JsonNode reply, AccountAt question) {
-        BigInteger nonce = ReplyFields.quantityOf(reply, "nonce");
-        if (nonce.bitLength() >= Long.SIZE) {
-            throw new NodeException("the fleet stores only nonces below 2^63, and " + question.address() + " has "
-                    + nonce + " at block " + question.block());
-        }
-        return nonce.longValue();
-    }
 
     private @Nullable Long askMark(String tag) throws InterruptedException {
         return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))

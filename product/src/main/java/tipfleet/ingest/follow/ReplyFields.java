@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.math.BigInteger;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -29,6 +30,10 @@ final class ReplyFields {
 
     static long number(JsonNode object, String name) {
         return parse(object.path(name), name, text -> Quantity.parseLong(unpadded(text)));
+    }
+
+    static long nonce(JsonNode value) {
+        return parse(value, "nonce", text -> Nonces.of(Quantity.parse(unpadded(text))));
     }
 
     static BigInteger quantity(JsonNode object, String name) {

@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -112,7 +113,7 @@ final class SortedState implements AutoCloseable {
         ByteArrayOutputStream out = bucket.unwritten;
         out.writeBytes(address);
         writeNumber(out, entry.account().balance().toBigInteger());
-        writeNumber(out, BigInteger.valueOf(entry.account().nonce()));
+        writeNumber(out, Nonces.toBigInteger(entry.account().nonce()));
         out.write(entry.isPlain() ? 0 : 1);
         if (!entry.isPlain()) {
             out.writeBytes(entry.storageRoot().toBytes());
@@ -143,7 +144,7 @@ final class SortedState implements AutoCloseable {
                 Account account = new Account(
                         Address.read(in),
                         Amount.of(readNumber(in)),
-                        readNumber(in).longValueExact());
+                        Nonces.of(readNumber(in)));
                 action.accept(
                         in.get() == 0
                                 ? new Entry(account, Entry.NO_STORAGE, Entry.NO_CODE)

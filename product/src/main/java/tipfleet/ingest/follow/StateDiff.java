@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,6 +50,13 @@ record StateDiff(Map<Address, Change> changes) {
 
     private static long nonce(JsonNode account, long otherwise) {
         JsonNode nonce = account.path("nonce");
-        return nonce.isString() ? ReplyFields.number(account, "nonce") : nonce.longValue(otherwise);
+        if (nonce.isString()) {
+            return ReplyFields.nonce(nonce);
+        }
+        try {
+            return nonce.isIntegralNumber() ? Nonces.of(nonce.bigIntegerValue()) : otherwise;
+        } catch (IllegalArgumentException e) {
+            throw new NodeException("the node traced the nonce " + nonce, e);
+        }
     }
 }

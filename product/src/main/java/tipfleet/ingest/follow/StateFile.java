@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.io.InputStream;
 import java.math.BigInteger;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class StateFile {
 
         byte[] encoded() {
             return Rlp.list(
-                    Rlp.number(account.nonce()),
+                    Rlp.number(Nonces.toBigInteger(account.nonce())),
                     Rlp.number(account.balance().toBigInteger()),
                     Rlp.bytes(storageRoot.toBytes()),
                     Rlp.bytes(codeHash.toBytes()));
@@ -110,7 +111,7 @@ final class StateFile {
         Entry entry;
         try {
             entry = new Entry(
-                    new Account(Address.parse(prefixed(address)), Amount.of(number(json, "balance")), nonce(json)),
+                    new Account(Address.parse(prefixed(address)), Amount.of(number(json, "balance")), Nonces.of(number(json, "nonce"))),
                     json.has("root") ? Hash.of(bytes(json, "root")) : storageRoot(json.path("storage")),
                     json.has("codeHash") ? Hash.of(bytes(json, "codeHash")) : codeHash(bytes(json, "code")));
         } catch (IllegalArgumentException e) {
@@ -119,13 +120,6 @@ final class StateFile {
         accounts.accept(entry);
     }
 
-    private static long nonce(JsonNode account) {
-        BigInteger nonce = number(account, "nonce");
-        if (nonce.bitLength() >= Long.SIZE) {
-            throw new IllegalArgumentException("the fleet stores only nonces below 2^63");
-        }
-        return nonce.longValue();
-    }
 
     private static Hash codeHash(byte[] code) {
         return code.length == 0 ? Entry.NO_CODE : Hash.of(Keccak.hash(code));

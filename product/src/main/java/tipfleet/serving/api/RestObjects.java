@@ -65,7 +65,7 @@ final class RestObjects {
     static JsonOut openAccount(Account account, JsonOut json) {
         json.raw("{\"address\":").hex(account.address());
         json.raw(",\"balance\":\"").raw(account.balance().digits());
-        return json.raw("\",\"nonce\":").number(account.nonce());
+        return json.raw("\",\"nonce\":").raw(Long.toUnsignedString(account.nonce()));
     }
 
     /** Ends an object with the block that its state is of, if the client named one. */
@@ -83,7 +83,7 @@ final class RestObjects {
         json.raw(",\"to\":").hexOrNull(transaction.to());
         json.raw(",\"value\":\"").raw(transaction.value().digits());
         json.raw("\",\"fee\":\"").raw(transaction.fee().digits());
-        json.raw("\",\"nonce\":").number(transaction.nonce());
+        json.raw("\",\"nonce\":").raw(Long.toUnsignedString(transaction.nonce()));
         status(transaction, json);
         json.raw(",\"data\":").hex(transaction.data());
         if (!transaction.transfers().isEmpty()) {

@@ -163,7 +163,7 @@ final class ActionResults {
 
     private ActionResults inBlock(StoredTransaction stored) {
         return place(stored)
-                .field("nonce", stored.transaction().nonce())
+                .field("nonce", Long.toUnsignedString(stored.transaction().nonce()))
                 .field("blockHash", stored.block().hash())
                 .field("transactionIndex", stored.index())
                 .field("gas", quantity(member(stored).transaction().member("gas"), BigInteger.ONE))

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
@@ -43,8 +42,8 @@ public final class BlockRules {
                 throw e.within("transactions[" + i + "]");
             }
         }
-        checkItems("transactions", block.transactions(), "hash", Transaction::hash, Transaction::nonce);
-        checkItems("accounts", block.accounts(), "address", Account::address, Account::nonce);
+        checkItems("transactions", block.transactions(), "hash", Transaction::hash);
+        checkItems("accounts", block.accounts(), "address", Account::address);
     }
 
     private static void checkSize(Bytes member, String field) {
@@ -54,13 +53,10 @@ public final class BlockRules {
     }
 
     private static <T> void checkItems(
-            String list, List<T> items, String keyField, Function<T, ?> key, ToLongFunction<T> nonce) {
+            String list, List<T> items, String keyField, Function<T, ?> key) {
         Map<Object, Integer> seen = HashMap.newHashMap(items.size());
         for (int i = 0; i < items.size(); i++) {
             T item = items.get(i);
-            if (nonce.applyAsLong(item) < 0) {
-                throw new InvalidBlockException("%s[%d].nonce".formatted(list, i), "must not be negative");
-            }
             Integer earlier = seen.put(key.apply(item), i);
             if (earlier != null) {
                 throw new InvalidBlockException(

@@ -99,7 +99,7 @@ public final class Fields {
                 to,
                 Amounts.get(in, "value"),
                 Amounts.get(in, "fee"),
-                getVarint(in, "nonce"),
+                getNonce(in),
                 (flags & SUCCEEDED) != 0,
                 getBytes(in, "data"),
                 getBytes(in, "ethereum"),
@@ -188,13 +188,13 @@ public final class Fields {
     }
 
     public static Account getState(ByteBuffer in, Address address) {
-        return new Account(address, Amounts.get(in, "balance"), getVarint(in, "nonce"));
+        return new Account(address, Amounts.get(in, "balance"), getNonce(in));
     }
 
     /** Moves past a state whose bytes have passed their checksum. */
     public static void skipState(ByteBuffer in) {
         Amounts.skip(in);
-        getVarint(in, "nonce");
+        getNonce(in);
     }
 
     static int size(Bytes bytes) {
@@ -229,6 +229,14 @@ public final class Fields {
 
     /** The field's name is for the error, if the number is too large. */
     public static long getVarint(ByteBuffer in, String field) {
+        return getVarint(in, field, false);
+    }
+
+    private static long getNonce(ByteBuffer in) {
+        return getVarint(in, "nonce", true);
+    }
+
+    private static long getVarint(ByteBuffer in, String field, boolean unsigned) {
         long value = 0;
         for (int i = 0; i < LONGEST_VARINT; i++) {
             byte next = in.get();
@@ -237,6 +245,9 @@ public final class Fields {
                 return value;
             }
         }
-        throw new InvalidBlockException(field, "must be from 0 to " + Long.MAX_VALUE);
+        if (unsigned && in.get() == 1) {
+            return value | Long.MIN_VALUE;
+        }
+        throw new InvalidBlockException(field, "must be from 0 to " + Long.toUnsignedString(unsigned ? -1 : Long.MAX_VALUE));
     }
 }

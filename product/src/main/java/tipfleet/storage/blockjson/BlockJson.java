@@ -187,7 +187,7 @@ public final class BlockJson {
         writeAddress("to", transaction.to(), json);
         json.writeStringProperty("value", transaction.value().digits());
         json.writeStringProperty("fee", transaction.fee().digits());
-        json.writeNumberProperty("nonce", transaction.nonce());
+        json.writeName("nonce").writeNumber(Long.toUnsignedString(transaction.nonce()));
         json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
         if (withEmptyData || !transaction.data().isEmpty()) {
             json.writeStringProperty("data", transaction.data().toString());
@@ -218,7 +218,7 @@ public final class BlockJson {
         json.writeStartObject();
         json.writeStringProperty("address", account.address().toString());
         json.writeStringProperty("balance", account.balance().digits());
-        json.writeNumberProperty("nonce", account.nonce());
+        json.writeName("nonce").writeNumber(Long.toUnsignedString(account.nonce()));
         json.writeEndObject();
     }
 

@@ -1,5 +1,6 @@
 package tipfleet.storage.blockjson;
 
+import tipfleet.protocol.ledger.Nonces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -119,7 +120,7 @@ final class BlockReader {
                 case "to" -> to = addressOrNull();
                 case "value" -> value = amount();
                 case "fee" -> fee = amount();
-                case "nonce" -> nonce = wholeNumber();
+                case "nonce" -> nonce = nonce();
                 case "status" -> succeeded = status();
                 case "data" -> data = Bytes.wrap(Hex.parse(string("a string of 0x and hex digits")));
                 case "transfers" -> transfers = json.hasToken(JsonToken.VALUE_NULL) ? List.of() : list(this::transfer);
@@ -175,7 +176,7 @@ final class BlockReader {
             switch (name) {
                 case "address" -> address = address();
                 case "balance" -> balance = amount();
-                case "nonce" -> nonce = wholeNumber();
+                case "nonce" -> nonce = nonce();
                 default -> json.skipChildren();
             }
         }
@@ -229,6 +230,15 @@ final class BlockReader {
             throw new IllegalArgumentException("expected a whole number from 0 to 2^63-1, without quotes");
         }
         return json.getLongValue();
+    }
+
+    private long nonce() {
+        if (!json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            throw new IllegalArgumentException("expected a whole number from 0 to 2^64-1, without quotes");
+        }
+        return json.getNumberType() != NumberType.BIG_INTEGER && json.getLongValue() >= 0
+                ? json.getLongValue()
+                : Nonces.of(json.getBigIntegerValue());
     }
 
     private boolean truth() {

@@ -377,18 +377,17 @@ class BranchReaderTest {
     }
 
     @Test
-    void aNonceOfSixtyFourBitsIsPassed() {
+    void aNonceOfSixtyFourBitsIsPassed() throws Exception {
         Hash hash = seal();
         server.script = (method, params) -> method.equals("eth_getTransactionCount")
                         && params.get(0).stringValue().equals(address(3).toString())
                 ? json("'0xfffffffffffffffe'")
                 : answer(method, params);
 
-        Throwable stop = catchThrowable(() -> read(hash));
-
-        assertThat(stop)
-                .hasMessageContainingAll("only nonces below 2^63", address(3).toString());
-        KnownIssue.shows(() -> assertThat(stop).isNull());
+        assertThat(read(hash).accounts())
+                .filteredOn(account -> account.address().equals(address(3)))
+                .map(account -> Long.toUnsignedString(account.nonce()))
+                .containsExactly("18446744073709551614");
     }
 
     @Test

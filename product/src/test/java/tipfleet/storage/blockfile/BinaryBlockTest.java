@@ -124,7 +124,6 @@ class BinaryBlockTest {
     void aBlockThatBreaksARuleIsNeverEncoded() {
         assertRefused(block(List.of(payment(1, 0), payment(2, 0), payment(1, 1)), List.of()), "transactions[2].hash");
         assertRefused(block(List.of(), List.of(ACCOUNT, ACCOUNT)), "accounts[1].address");
-        assertRefused(block(List.of(payment(1, -1)), List.of()), "transactions[0].nonce");
         assertRefused(new Block(-1, HASH, PARENT, 0, List.of(), List.of(), Bytes.EMPTY), "height");
         assertRefused(new Block(1, HASH, PARENT, -1, List.of(), List.of(), Bytes.EMPTY), "time");
         assertRefused(new Block(1, HASH, HASH, 0, List.of(), List.of(), Bytes.EMPTY), "parent");

@@ -1,5 +1,8 @@
 package tipfleet.storage.blockjson;
 
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedBlock;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +40,19 @@ class BlockJsonTest {
                 .isEqualTo(block);
     }
 
+    @Test
+    void aNonceMayHaveSixtyFourBitsInEveryForm() throws IOException {
+        Block block = read(SAMPLE.replaceAll("\"nonce\": \\d", "\"nonce\": 18446744073709551615"));
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        BlockJson.write(block, json);
+        EncodedBlock encoded = EncodedBlock.of(block);
+        BlockFile file = new BlockFile(encoded.info(), (position, into) -> encoded.bytes().get((int) position, into));
+
+        assertThat(block.accounts().getFirst().nonce()).isEqualTo(-1);
+        assertThat(read(json.toString(UTF_8))).isEqualTo(block);
+        assertThat(file.decode()).isEqualTo(block);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "height": 8,     | ''                        | height: missing
@@ -51,6 +67,8 @@ class BlockJsonTest {
             "21"             | "-21"                     | transactions[0].fee: character 1
             "to": null,      | ''                        | transactions[0].to: missing
             "nonce": 3,      | ''                        | transactions[0].nonce: missing
+            "nonce": 3,      | "nonce": -1,              | transactions[0].nonce: expected a nonce
+            "nonce": 4       | "nonce": 18446744073709551616 | accounts[0].nonce: expected a nonce
             "success"        | "ok"                      | transactions[0].status: expected
             "0x"}]           | "0x1"}]                   | transactions[0].data: expected
             "0x"}]           | "0x"}, 7]                 | transactions[1]: expected a JSON object
