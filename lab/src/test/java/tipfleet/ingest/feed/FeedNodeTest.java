@@ -149,7 +149,8 @@ class FeedNodeTest {
     void aNonceThatTheLastReleaseCannotReadWaitsForTheUpgrade() {
         Block child = blocks.child(first, 0);
         List<Account> accounts = List.of(new Account(new Address(1, 2, 3), Amount.ZERO, Long.MIN_VALUE));
-        Block large = new Block(child.height(), child.hash(), child.parent(), child.time(), List.of(), accounts, Bytes.EMPTY);
+        Block large =
+                new Block(child.height(), child.hash(), child.parent(), child.time(), List.of(), accounts, Bytes.EMPTY);
 
         assertThatThrownBy(() -> client.publish(large)).hasMessageContaining("until every node runs release 0.8.0");
     }

@@ -113,7 +113,9 @@ class FollowerIT extends FollowerFixture {
 
         answers().assertCatchesUp();
         assertThat(answers().get("/v1/accounts/" + Anvil.SENDER).path("nonce")).hasToString("18446744073709551601");
-        assertThat(answers().get("/v1/transactions/" + anvil.transactions.getLast()).path("nonce"))
+        assertThat(answers()
+                        .get("/v1/transactions/" + anvil.transactions.getLast())
+                        .path("nonce"))
                 .hasToString("18446744073709551600");
     }
 

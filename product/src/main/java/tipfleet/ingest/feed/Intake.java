@@ -1,6 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Rewind;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;

@@ -1,6 +1,5 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -22,6 +21,7 @@ import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Nonces;
 
 /**
  * Finds the accounts that one block changed. No method of a node lists them, and real tracers leave some out. So it

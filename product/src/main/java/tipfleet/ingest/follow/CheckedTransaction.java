@@ -1,6 +1,5 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import static tipfleet.ingest.follow.Encoding.bytes;
 import static tipfleet.ingest.follow.Encoding.listOf;
 import static tipfleet.ingest.follow.Encoding.struct;
@@ -18,6 +17,7 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.storage.ethereum.Keccak;

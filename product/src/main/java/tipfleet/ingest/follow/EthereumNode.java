@@ -1,6 +1,5 @@
 package tipfleet.ingest.follow;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -189,7 +188,6 @@ final class EthereumNode implements FleetTree.Headers {
             return null;
         }
     }
-
 
     private @Nullable Long askMark(String tag) throws InterruptedException {
         return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))

@@ -1,12 +1,12 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.math.BigInteger;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 

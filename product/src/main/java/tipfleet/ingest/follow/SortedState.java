@@ -1,6 +1,5 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +21,7 @@ import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.storage.ethereum.Keccak;
 
 /**
@@ -141,10 +141,7 @@ final class SortedState implements AutoCloseable {
         for (Extent extent : bucket.extents) {
             ByteBuffer in = load(extent);
             while (in.hasRemaining()) {
-                Account account = new Account(
-                        Address.read(in),
-                        Amount.of(readNumber(in)),
-                        Nonces.of(readNumber(in)));
+                Account account = new Account(Address.read(in), Amount.of(readNumber(in)), Nonces.of(readNumber(in)));
                 action.accept(
                         in.get() == 0
                                 ? new Entry(account, Entry.NO_STORAGE, Entry.NO_CODE)

@@ -1,11 +1,11 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Nonces;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,6 +1,5 @@
 package tipfleet.ingest.follow;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.io.InputStream;
 import java.math.BigInteger;
 import java.util.Map;
@@ -12,6 +11,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.storage.ethereum.Keccak;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -111,7 +111,10 @@ final class StateFile {
         Entry entry;
         try {
             entry = new Entry(
-                    new Account(Address.parse(prefixed(address)), Amount.of(number(json, "balance")), Nonces.of(number(json, "nonce"))),
+                    new Account(
+                            Address.parse(prefixed(address)),
+                            Amount.of(number(json, "balance")),
+                            Nonces.of(number(json, "nonce"))),
                     json.has("root") ? Hash.of(bytes(json, "root")) : storageRoot(json.path("storage")),
                     json.has("codeHash") ? Hash.of(bytes(json, "codeHash")) : codeHash(bytes(json, "code")));
         } catch (IllegalArgumentException e) {
@@ -119,7 +122,6 @@ final class StateFile {
         }
         accounts.accept(entry);
     }
-
 
     private static Hash codeHash(byte[] code) {
         return code.length == 0 ? Entry.NO_CODE : Hash.of(Keccak.hash(code));

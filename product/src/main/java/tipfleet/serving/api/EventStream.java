@@ -114,9 +114,12 @@ public final class EventStream {
         BlockName known = undoFork(from, fork);
         BlockName last = everyBlock ? blocksAfter(known, fork) : tipAfter(from.told() == Told.NOTHING ? null : known);
         boolean behind = last.height() < tip.height();
-        // A mark must never run ahead of the blocks that the client has.
-        long safe = behind ? kept(from.safe(), known) : mark(Tag.SAFE, kept(from.safe(), known));
-        long finalized = behind ? kept(from.finalized(), known) : mark(Tag.FINALIZED, kept(from.finalized(), known));
+        // A mark must never run ahead of the blocks that the client has. Nor may it have deposits credited on a dead
+        // branch.
+        boolean holdsMarks = behind || ledgerLost;
+        long safe = holdsMarks ? kept(from.safe(), known) : mark(Tag.SAFE, kept(from.safe(), known));
+        long finalized =
+                holdsMarks ? kept(from.finalized(), known) : mark(Tag.FINALIZED, kept(from.finalized(), known));
         if (ledgerLost) {
             lost("the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks");
         } else if (out.length() == 0) {

@@ -52,8 +52,7 @@ public final class BlockRules {
         }
     }
 
-    private static <T> void checkItems(
-            String list, List<T> items, String keyField, Function<T, ?> key) {
+    private static <T> void checkItems(String list, List<T> items, String keyField, Function<T, ?> key) {
         Map<Object, Integer> seen = HashMap.newHashMap(items.size());
         for (int i = 0; i < items.size(); i++) {
             T item = items.get(i);

@@ -248,6 +248,7 @@ public final class Fields {
         if (unsigned && in.get() == 1) {
             return value | Long.MIN_VALUE;
         }
-        throw new InvalidBlockException(field, "must be from 0 to " + Long.toUnsignedString(unsigned ? -1 : Long.MAX_VALUE));
+        throw new InvalidBlockException(
+                field, "must be from 0 to " + Long.toUnsignedString(unsigned ? -1 : Long.MAX_VALUE));
     }
 }

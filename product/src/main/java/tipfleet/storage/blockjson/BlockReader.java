@@ -1,6 +1,5 @@
 package tipfleet.storage.blockjson;
 
-import tipfleet.protocol.ledger.Nonces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,6 +11,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Nonces;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tools.jackson.core.JsonParser;

@@ -1,12 +1,11 @@
 package tipfleet.storage.store;
 
-import java.util.stream.Stream;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.duty.TaskStep;

@@ -2,7 +2,6 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 

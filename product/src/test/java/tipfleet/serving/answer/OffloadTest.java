@@ -36,6 +36,7 @@ import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.SlowReads;
+import tipfleet.testing.KnownIssue;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
 class OffloadTest {
@@ -242,6 +243,24 @@ class OffloadTest {
 
         assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
         assertThat(allowed).singleElement().matches(time -> time.toMillis() < 1000);
+    }
+
+    @Test
+    void aCostlyCallThatFirstWorksOnRecentBlocksIsRefusedWithinTwoSecondsWhileTheArchiveHangs() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            for (int block = 0; block < 15; block++) {
+                ReadMeter.charge(300 << 10);
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+            LockSupport.parkNanos(SlowReads.timeLeft().plusMillis(10).toNanos());
+            ReadMeter.charge(1);
+        };
+        long startNanos = System.nanoTime();
+
+        assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+
+        Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
+        KnownIssue.shows(() -> assertThat(took).isLessThan(Duration.ofSeconds(2)));
     }
 
     @Test

@@ -233,6 +233,22 @@ class StreamTest {
     }
 
     @Test
+    void noMarkIsSentUntilTheLedgerHasBeenFoundAgain() throws IOException {
+        replica.gate.marks = new Finality(9L, 8L);
+        moveTo(A7, A8, A9);
+        replica.gate.ledger = LedgerStatus.WARNED;
+
+        Wire stream = openAt("/v1/stream?blocks=all&after=8:" + A8.hash());
+
+        assertThat(stream.event()).containsEntry("event", "block");
+        assertThat(stream.event()).containsEntry("event", "lost");
+        replica.gate.ledger = LedgerStatus.FOLLOWED;
+        TestServer.eventually().until(() -> stream.event().get("event").equals("following"));
+        assertThat(stream.event()).containsEntry("event", "safe");
+        assertThat(stream.event()).containsEntry("event", "finalized");
+    }
+
+    @Test
     void newTipIsAnnouncedOnlyOnceTheGateAdmitsIt() throws Exception {
         Wire stream = open();
         stream.event();

@@ -1,13 +1,11 @@
 package tipfleet.storage.blockjson;
 
-import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.EncodedBlock;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedBlock;
 
 class BlockJsonTest {
     private static final String SAMPLE =
@@ -46,7 +46,8 @@ class BlockJsonTest {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         BlockJson.write(block, json);
         EncodedBlock encoded = EncodedBlock.of(block);
-        BlockFile file = new BlockFile(encoded.info(), (position, into) -> encoded.bytes().get((int) position, into));
+        BlockFile file = new BlockFile(
+                encoded.info(), (position, into) -> encoded.bytes().get((int) position, into));
 
         assertThat(block.accounts().getFirst().nonce()).isEqualTo(-1);
         assertThat(read(json.toString(UTF_8))).isEqualTo(block);

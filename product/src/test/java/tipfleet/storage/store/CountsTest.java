@@ -1,9 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.search.SlowReads;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -11,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +26,7 @@ import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.search.SlowReads;
 import tipfleet.testing.KnownIssue;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
