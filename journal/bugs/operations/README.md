@@ -23,3 +23,4 @@
 - [During an upgrade from 0.5.0, two replicas named one block and gave different `finalized`](upgrade-finalized-differs.md)
 - [After an upgrade from 0.4.0, a replica with many small blocks served nothing until nearly all were sealed](upgrade-start-is-quadratic.md)
 - [The upgrade from 0.4.0 renamed every replica, so a drained one served again](upgrade-undrains-replica.md)
+- [4,000 streams made the shipped HAProxy files hang every other client](streams-fill-the-balancer.md)

@@ -11,11 +11,13 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -129,6 +131,71 @@ class BalancerFilesIT {
                 });
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void streamsAndSocketsLeaveRoomForOtherClientsAndForQueries(String balancer) throws Exception {
+        List<Wire> open = new ArrayList<>();
+        int port = FreePorts.findRange(1);
+        try (TestServer replica = new TestServer();
+                Child _ = start(balancer, replica.server.port(), port)) {
+            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
+
+            while (opensSocket(port, "127.0.0.2", open)) {
+                assertThat(open.size()).as("one address's sockets").isLessThanOrEqualTo(4000);
+            }
+            assertThat(open.size()).isGreaterThan(3990);
+
+            while (opensSocket(port, "127.0.1." + (1 + open.size() % 100), open)) {
+                assertThat(open.size()).as("all sockets").isLessThanOrEqualTo(5000);
+            }
+            assertThat(open.size()).isGreaterThan(4990);
+            assertThat(send(port, Wire.request("GET", "/v1/tip"))).isEqualTo(200);
+        } finally {
+            for (Wire wire : open) {
+                wire.close();
+            }
+        }
+    }
+
+    @Test
+    void idleConnectionsDoNotFillHaproxy() throws Exception {
+        List<Wire> open = new ArrayList<>();
+        int port = FreePorts.findRange(1);
+        try (TestServer replica = new TestServer();
+                Child _ = start("haproxy", replica.server.port(), port)) {
+            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
+            while (open.size() < 6100) {
+                open.add(new Wire(port, "127.0.0.2"));
+            }
+
+            try (Wire other = new Wire(port)) {
+                other.socket.setSoTimeout(2000);
+                assertThat(other.get("/v1/tip").status()).isEqualTo(200);
+                assertThat(other.closedByServer()).isTrue();
+            }
+        } finally {
+            for (Wire wire : open) {
+                wire.close();
+            }
+        }
+    }
+
+    /** False if the WebSocket is refused. An event stream must then be refused too. */
+    private static boolean opensSocket(int port, String from, List<Wire> open) throws IOException {
+        Wire wire = new Wire(port, from);
+        Wire.Response head =
+                wire.send(Wire.request("GET", "/rpc", Wire.webSocketHeaders())).readHead();
+        if (head.status() == 101) {
+            return open.add(wire);
+        }
+        wire.close();
+        assertThat(head.status()).isEqualTo(503);
+        try (Wire stream = new Wire(port, from)) {
+            assertThat(stream.get("/v1/stream").at("/error/message")).endsWith("retry");
+        }
+        return false;
     }
 
     private Child start(String balancer, int replicaPort, int port) throws Exception {
