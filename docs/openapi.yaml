@@ -747,7 +747,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
       responses:
         '200':
-          description: The change is committed.
+          description: The change is in the archive or, if that took over 4 s, on every coordinator node's disk. With 503 `not_durable` it is only in force.
           content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
         '409': {$ref: '#/components/responses/Rejected'}
         '400': {$ref: '#/components/responses/Rejected'}
@@ -817,11 +817,11 @@ paths:
       parameters:
         - name: force
           in: query
-          description: The nodes that are silent, or that only the archive names, are dead. Without it or `clone`, such a node gives 409 `nodes_may_be_alive`.
+          description: The nodes that take no part are dead. Without it or `clone`, a node that is not heard, or a record with other addresses or none, gives 409 `nodes_may_be_alive`.
           schema: {type: boolean}
         - name: clone
           in: query
-          description: This makes a second fleet from a copy of the archive.
+          description: This makes a second fleet from a backup on which no fleet has run. Any other archive gives 409 `archive_may_be_live`.
           schema: {type: boolean}
       responses:
         '200':

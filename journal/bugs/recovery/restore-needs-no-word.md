@@ -2,9 +2,17 @@
 
 Found by a model that reviewed the limits. Old coordinator nodes that cannot read the restored fleet's archive go on giving older answers. `members replace` needs `--force` for that risk, and `restore` did not.
 
-**Fix.** The node that is asked calls every other address in its settings and in the newest record (`RestoreCheck`). A host that refuses the connection has no such process. If one is silent, or a node answers at the old site, the restore needs `--force` or `--clone`.
+**A first fix failed.** The node called every other address, and took a refused connection for a dead node. A firewall refuses in the same way, and records from before 0.7.0 name no address to call. A model that reviewed the fix found both.
+
+**Fix.** Nothing proves a death, so nothing is called. Each seat's node must be heard on the nodes' own links, and the newest record must name no other address (`RestoreCheck`). Otherwise the restore needs `--force` or `--clone`.
 The command stops at the first node's refusal, so a refused restore has begun nowhere.
 
-**What is left.** A firewall that rejects connections looks like a stopped node, and records from before 0.7.0 name no addresses.
+**Nodes of 0.7.0** rejected `--force` and `--clone`, and restored at once without them. The command now always sends a parameter, which they reject. It then passes over them, or with `--force` asks again without it.
 
-**Tests.** `RestoreCheckTest`, `AdminClientTest` and `LostQuorumIT.threeEmptyDisksNeedOneRestoreWhichKeepsTheDrains`. They replace `RestoreCommandTest`, whose third node refused connections.
+**`--clone` took any archive.** On the live one it would end the fleet as `--force` does. The newest record must now have a backup's spare, which no longer holds once a fleet has led there. To compare locations would not do: one store has many names, and one path many disks.
+
+**Cost.** A restore with a node down, or on new addresses, needs `--force`. A copy that another tool has made must pass through `tipfleet backup` before it is cloned.
+
+**What no check can see.** A second site with the same host names looks like the first one with empty disks.
+
+**Tests.** `RestoreCheckTest`, `AdminClientTest`, `RestoreIT` and `LostQuorumIT.besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone`. The fault runs restore without `--force`.

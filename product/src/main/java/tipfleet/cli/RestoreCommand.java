@@ -13,7 +13,7 @@ import tipfleet.runtime.control.FleetView;
 
 @Command(
         name = "restore",
-        description = "Bring back a coordinator that has lost all its disks, from the archive. First start most of its"
+        description = "Bring back a coordinator that has lost all its disks, from the archive. First start its"
                 + " nodes on empty folders, with the fleet's --archive and without --create. If any node still has a"
                 + " log, even an old one, they recover by themselves.")
 final class RestoreCommand implements Callable<Integer> {
@@ -29,13 +29,13 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--force",
             description =
-                    "Restore although a node is silent, or still runs at an address that the archive names. Only if"
-                            + " those are dead or about to be: they may go on giving older answers.")
+                    "Restore although a node does not take part, or the archive's record names other addresses, or none."
+                            + " Only if the nodes there are dead or about to be: they may go on giving older answers.")
     private boolean force;
 
     @Option(
             names = "--clone",
-            description = "Make a second fleet from a copy of the archive, as in a rehearsal. The first goes on, and"
+            description = "Make a second fleet from a backup on which no fleet has run, as in a rehearsal. The first goes on, and"
                     + " takes no block from this one's folders.")
     private boolean clone;
 

@@ -91,7 +91,6 @@ final class Injector {
                         "{}",
                         Tools.tipfleet(
                                 "restore",
-                                "--force",
                                 "--dir",
                                 testbed.fleet().settings().directory()));
                 return;

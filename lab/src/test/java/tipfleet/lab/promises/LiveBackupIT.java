@@ -100,7 +100,7 @@ class LiveBackupIT {
                 fleet.restart(node, builder -> builder.command().remove("--create"));
             }
         }
-        fleet.awaitView("coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
+        fleet.awaitTheCallForARestore();
         Launcher.Result restore = fleet.run("restore");
         assertThat(restore.out()).as(restore.err()).contains("Restored");
     }

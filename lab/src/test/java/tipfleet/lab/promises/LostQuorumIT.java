@@ -218,21 +218,47 @@ class LostQuorumIT {
         advance();
         fleet.ids("replica").forEach(fleet::kill);
         wipeAndRestart(A, B, C);
-        awaitAlarm("run `tipfleet restore`");
+        fleet.awaitTheCallForARestore();
 
-        fleet.pause(C);
-        Launcher.Result unforced = fleet.run("restore");
-        Launcher.Result restore = fleet.run("restore", "--force");
-        fleet.resume(C);
-
-        assertThat(unforced.status()).isNotZero();
-        assertThat(unforced.err()).contains("may be alive", "--force");
+        Launcher.Result restore = fleet.run("restore");
 
         assertThat(restore.out()).as(restore.err()).contains("Restored");
         restart(REPLICA, "replica-1");
         assertServesTheTip(REPLICA);
         fleet.awaitView(fleet.leader(), view -> view.path("replicas").toString().contains("\"drained\":true"));
         assertThat(fleet.run("drain", "--undo", "replica-1").status()).isZero();
+    }
+
+    @Test
+    void aDrainThatOneOldDiskCouldUndoDoesNotEndWithZero() throws Exception {
+        fleet.kill(C);
+        advance();
+        archive.takeAway();
+        Launcher.Result unsafe = fleet.run("drain", "replica-1");
+        archive.putBack();
+
+        assertThat(fleet.run("drain", "--undo", "replica-1").status()).isZero();
+        assertThat(unsafe.status()).isNotZero();
+        assertThat(unsafe.err()).contains("is in force, but");
+    }
+
+    /** C's host refuses connections, as a firewall in front of a running node would. */
+    @Test
+    void besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone() throws Exception {
+        fleet.kill(C);
+        wipeAndRestart(A, B);
+        awaitAlarm("run `tipfleet restore`");
+
+        Launcher.Result unforced = fleet.run("restore");
+        Launcher.Result clone = fleet.run("restore", "--clone");
+        Launcher.Result forced = fleet.run("restore", "--force");
+        wipeAndRestart(C);
+
+        assertThat(List.of(unforced.status(), clone.status())).doesNotContain(0);
+        assertThat(unforced.err()).contains("may be alive", "--force");
+        assertThat(clone.err()).contains("may be a running fleet's");
+        assertThat(forced.out()).as(forced.err()).contains("Restored");
+        assertServesTheTip(REPLICA);
     }
 
     /** C misses two tips, and B forgets them. A and the replicas, which know them, are left dead. */

@@ -78,8 +78,9 @@ class RestoreIT {
             fleet.wipe(coordinator);
             fleet.restart(coordinator);
         }
-        fleet.awaitView("coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
-        return fleet.run("restore");
+        fleet.awaitTheCallForARestore();
+        assertThat(fleet.run("restore").err()).contains("from before 0.7.0", "--force");
+        return fleet.run("restore", "--force");
     }
 
     /** Newest first. */

@@ -69,7 +69,7 @@ class StoredFleetIT {
             fleet.ids().forEach(fleet::kill);
             Folders.delete(golden.folder().resolve("archive"));
             Files.move(directory.resolve("backup"), golden.folder().resolve("archive"));
-            fleet.restoreFromTheArchive();
+            fleet.restoreFromTheArchive("--force");
 
             JsonNode tip = fleet.query("replica-0", "/v1/tip").json().path("block");
             assertThat(tip.path("height").asInt()).isEqualTo(BACKED_UP_HEIGHT);

@@ -282,20 +282,26 @@ final class UpFleet implements AutoCloseable {
     }
 
     /** Starts every node, all of which are down, on an empty folder, and gives the command that the coordinator then asks for. */
-    void restoreFromTheArchive() throws IOException, InterruptedException {
-        restoreFromTheArchive(_ -> {});
+    void restoreFromTheArchive(String... options) throws IOException, InterruptedException {
+        restoreFromTheArchive(_ -> {}, options);
     }
 
-    void restoreFromTheArchive(Consumer<ProcessBuilder> adjust) throws IOException, InterruptedException {
+    void restoreFromTheArchive(Consumer<ProcessBuilder> adjust, String... options) throws IOException, InterruptedException {
         for (String node : ids()) {
             if (Files.exists(data(node))) {
                 wipe(node);
             }
             restart(node, adjust);
         }
-        awaitView("coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
-        Launcher.Result restore = run("restore");
+        awaitTheCallForARestore();
+        Launcher.Result restore = run("restore", (Object[]) options);
         assertThat(restore.status()).as(restore.err()).isZero();
+    }
+
+    void awaitTheCallForARestore() {
+        for (String node : ids("coordinator")) {
+            awaitView(node, view -> view.path("alarms").toString().contains("tipfleet restore"));
+        }
     }
 
     /** Copies the data of a node that is down, and returns the copy. */

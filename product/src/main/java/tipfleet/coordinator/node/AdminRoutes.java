@@ -45,6 +45,9 @@ final class AdminRoutes {
     private static final Duration VIEW_TIMEOUT = Duration.ofMillis(400);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Leaves time for the commit, within that of a call that is passed on. */
+    private static final Duration RECORD_PATIENCE = Duration.ofSeconds(4);
+
     /** Two seconds, since the node that is being replaced may have led a moment ago. */
     private static final int LOOKS_FOR_A_LEADER = 20;
 
@@ -119,11 +122,21 @@ final class AdminRoutes {
                     throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
                 case Outcome.LastReplica _ ->
                     throw new ApiException(409, "last_replica", AdminClient.LAST_REPLICA.formatted(drain.replica()));
-                default -> {}
+                default -> requireDurable();
             }
         }
         reporter.forgetObservation();
         call.respondJson(200, drain);
+    }
+
+    /** One old disk can undo what has merely committed. */
+    private void requireDurable() throws InterruptedException {
+        if (!host.records().awaitLast(RECORD_PATIENCE)) {
+            throw new ApiException(
+                    503,
+                    "not_durable",
+                    "the change is in force, but neither the archive nor every coordinator node has it yet; repeat it later");
+        }
     }
 
     private static void identify(ApiCall call, @Nullable FleetId fleet) throws IOException {
@@ -233,7 +246,9 @@ final class AdminRoutes {
             if (member.status().role() == MemberStatus.Role.BLANK) {
                 SpareRecord.reinstate(restoreCheck.marked());
             }
-            if (!force && !clone && member.leader().isEmpty()) {
+            if (clone) {
+                restoreCheck.requireUnusedBackup();
+            } else if (!force) {
                 restoreCheck.requireNoSurvivors();
             }
             if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {

@@ -66,6 +66,7 @@ final class CoordinatorHost implements Replication.Listener {
     private final Network network;
     private final ReachableReplicas reachable;
     private final Map<Command, CompletableFuture<Outcome>> operatorsCommands = new HashMap<>();
+    private final RecordWatch records = new RecordWatch();
     private volatile @Nullable Long leadingTerm;
     private volatile boolean tipHeld;
 
@@ -115,6 +116,10 @@ final class CoordinatorHost implements Replication.Listener {
     @Nullable
     PollAnswer pollAnswer() {
         return replication.pollAnswer();
+    }
+
+    RecordWatch records() {
+        return records;
     }
 
     boolean isLeading() {
@@ -186,11 +191,13 @@ final class CoordinatorHost implements Replication.Listener {
 
     @Override
     public void recordWritten(long term, long number) {
+        records.written(term, number);
         post(now -> coordinator.recordWritten(term, number, now));
     }
 
     @Override
     public void syncedEverywhere(long term, long number) {
+        records.syncedEverywhere(term, number);
         post(now -> coordinator.syncedEverywhere(term, number, now));
     }
 
@@ -295,6 +302,7 @@ final class CoordinatorHost implements Replication.Listener {
 
         @Override
         public void writeRecord(long term, long number) {
+            records.asked(term, number);
             replication.writeRecord(term, number);
         }
 

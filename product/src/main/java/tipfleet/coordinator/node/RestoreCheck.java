@@ -1,70 +1,65 @@
 package tipfleet.coordinator.node;
 
 import java.io.IOException;
-import java.net.ConnectException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tipfleet.coordinator.raft.Checkpoint;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AddressBook;
-import tipfleet.runtime.control.AdminClient;
-import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.Archive;
 
-/**
- * Looks for coordinator nodes that a restore would leave running. Those give older answers for as long as they cannot read the
- * restored fleet's archive. A node counts as dead only if its host refuses the connection. Safe for any thread.
- */
+/** What a restore needs the operator's word for, and what that word must not contradict. Safe for any thread. */
 final class RestoreCheck {
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
 
-    private enum Reply {
-        ANSWERED,
-        REFUSED,
-        NONE
-    }
+    /** Five seconds, since nodes that have just been started may not have linked yet. */
+    private static final int LOOKS_FOR_PEERS = 50;
+
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
 
     private final Archive archive;
     private final AddressBook book;
-    private final String self;
-    private final ApiClient api;
+    private final Supplier<Set<String>> heardSeats;
 
-    RestoreCheck(Archive archive, AddressBook book, String self, ApiClient api) {
+    /** @param heardSeats this node's own, and those whose nodes it has heard lately */
+    RestoreCheck(Archive archive, AddressBook book, Supplier<Set<String>> heardSeats) {
         this.archive = archive;
         this.book = book;
-        this.self = self;
-        this.api = api;
+        this.heardSeats = heardSeats;
     }
 
-    /** Each of the present nodes must answer or be dead, and each that only the newest record names must be dead. */
+    /**
+     * Nodes that a restore leaves running give older answers for as long as they cannot read the restored fleet's archive. Nothing shows that
+     * a node is dead: a firewall refuses connections as an idle host does. So each address must have a node that takes part.
+     */
     void requireNoSurvivors() throws IOException, InterruptedException {
-        Map<String, String> present = book.addresses();
-        List<String> others = Stream.concat(present.values().stream(), recordedAddresses().stream())
-                .filter(address -> !address.equals(present.get(self)))
-                .distinct()
-                .toList();
-        List<Reply> replies = Parallel.mapAll(others, this::call);
-        List<String> survivors = others.stream()
-                .filter(address -> switch (replies.get(others.indexOf(address))) {
-                    case ANSWERED -> !present.containsValue(address);
-                    case REFUSED -> false;
-                    case NONE -> true;
-                })
-                .toList();
-        if (!survivors.isEmpty()) {
+        Optional<Checkpoint> record = ArchiveRecords.newestSound(marked());
+        Map<String, String> recorded = record.isPresent() ? record.get().addresses() : Map.of();
+        if (recorded == null) {
+            throw mayBeAlive("addresses that the archive does not name, since its record is from before 0.7.0");
+        }
+        for (int look = 0; !heardSeats.get().containsAll(book.seats()) && look < LOOKS_FOR_PEERS; look++) {
+            Thread.sleep(LOOK_INTERVAL);
+        }
+        List<String> unheard = unheard(recorded);
+        if (!unheard.isEmpty()) {
+            throw mayBeAlive(String.join(", ", unheard));
+        }
+    }
+
+    /** A clone on the fleet's own archive would end that fleet, and take the place of its tips. */
+    void requireUnusedBackup() throws IOException {
+        if (!SpareRecord.isOfNewestRecord(marked())) {
             throw new ApiException(
                     409,
-                    AdminClient.MAY_BE_ALIVE,
-                    "coordinator nodes may be alive at " + String.join(", ", survivors)
-                            + ", and would go on giving older answers. If they are dead and will stay so, use --force."
-                            + " If this is a clone with its own copy of the archive, use --clone");
+                    "archive_may_be_live",
+                    "this archive may be a running fleet's: it is no backup, or a fleet has run on it since. Give the clone"
+                            + " a new copy from `tipfleet backup`");
         }
     }
 
@@ -73,26 +68,21 @@ final class RestoreCheck {
         return archive.marker(ARCHIVE_TIMEOUT).map(archive::of).orElse(archive);
     }
 
-    private Collection<String> recordedAddresses() throws IOException {
-        return ArchiveRecords.newestSound(marked())
-                .map(Checkpoint::addresses)
-                .map(Map::values)
-                .orElse(List.of());
+    private List<String> unheard(Map<String, String> recorded) {
+        Map<String, String> present = book.addresses();
+        List<String> heard = heardSeats.get().stream().map(present::get).toList();
+        return Stream.concat(present.values().stream(), recorded.values().stream())
+                .filter(address -> !heard.contains(address))
+                .distinct()
+                .toList();
     }
 
-    private Reply call(String address) throws InterruptedException {
-        try {
-            var _ = api.get(api.uri(Endpoint.parse(address), "/health/live"), Object.class, NODE_TIMEOUT);
-            return Reply.ANSWERED;
-        } catch (ApiException e) {
-            return Reply.ANSWERED;
-        } catch (IOException e) {
-            // A connection that times out fails with that class too.
-            return Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-                            .anyMatch(cause -> cause instanceof ConnectException
-                                    && String.valueOf(cause.getMessage()).contains("refused"))
-                    ? Reply.REFUSED
-                    : Reply.NONE;
-        }
+    private static ApiException mayBeAlive(String where) {
+        return new ApiException(
+                409,
+                "nodes_may_be_alive",
+                "coordinator nodes may be alive at " + where
+                        + ", and would go on giving older answers. If they are dead and will stay so, use --force."
+                        + " If this is a clone with its own copy of the archive, use --clone");
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.coordinator.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.storage.archive.Archive;
@@ -14,6 +15,14 @@ public final class SpareRecord {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private SpareRecord() {}
+
+    /** Whether a backup wrote the newest record. A fleet that runs on the archive writes a later one as soon as it has a leader. */
+    public static boolean isOfNewestRecord(Archive archive) throws IOException {
+        List<String> newest = RecoveryKeys.RECORDS.newest(archive, 1, TIMEOUT);
+        return ArchiveRecords.recordIn(archive, ArchiveKeys.SPARE_RECORD)
+                .filter(spare -> newest.contains(spare.key()))
+                .isPresent();
+    }
 
     /** For a restore: puts it in the place of a lost record, unless a generation has begun since, which may have served later tips. */
     public static void reinstate(Archive archive) throws IOException {

@@ -19,7 +19,6 @@ public final class AdminClient {
     public static final String REPLICAS_BEHIND = "replicas_behind";
     public static final String LAST_REPLICA =
             "%s is the last replica that serves, or may soon; --force drains it all the same";
-    public static final String MAY_BE_ALIVE = "nodes_may_be_alive";
 
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
@@ -56,7 +55,7 @@ public final class AdminClient {
         }
     }
 
-    /** Returns once the change is in the coordinator's log. */
+    /** Returns once the change is in the archive, or if that is late, on every coordinator node's disk. */
     public void setDrained(String replica, boolean drained) throws IOException, InterruptedException {
         setDrained(new Drain(replica, drained, false));
     }
@@ -97,19 +96,31 @@ public final class AdminClient {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
             try {
-                var _ = attempt(
-                        node,
-                        at -> api.post(at.resolve("/v1/restore" + word.query), Map.of(), Map.class, CHANGE_TIMEOUT),
-                        failures);
+                var _ = attempt(node, at -> permitRestore(at, word), failures);
             } catch (ApiException e) {
-                // Once one node has found no survivor, the restore is under way.
-                if (!e.code().equals(MAY_BE_ALIVE) || failures.size() == nodes.indexOf(node)) {
+                // Once one node has agreed, the restore is under way.
+                if (failures.size() == nodes.indexOf(node)) {
                     throw e;
                 }
             }
         }
         if (failures.size() == nodes.size()) {
             throw noAnswer(failures);
+        }
+    }
+
+    /** A node of 0.7.0 rejects every parameter. Without one it restores at once, which is what {@code --force} asks for. */
+    private Object permitRestore(URI node, RestoreWord word) throws IOException, InterruptedException {
+        try {
+            return api.post(node.resolve("/v1/restore" + word.query), Map.of(), Map.class, CHANGE_TIMEOUT);
+        } catch (ApiException e) {
+            if (e.status() != 400) {
+                throw e;
+            } else if (word != RestoreWord.THEY_ARE_DEAD) {
+                throw new IOException(
+                        node.getAuthority() + " runs 0.7.0 or earlier, which restores only with --force, and makes no clone", e);
+            }
+            return api.post(node.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT);
         }
     }
 
@@ -148,7 +159,7 @@ public final class AdminClient {
 
     /** What the operator says of the coordinator nodes that a restore leaves out. */
     public enum RestoreWord {
-        NONE(""),
+        NONE("?force=false"),
         THEY_ARE_DEAD("?force=true"),
         THIS_IS_A_CLONE("?clone=true");
 

@@ -4,84 +4,72 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.Seats;
-import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.ApiServer;
-import tipfleet.runtime.net.Credentials;
-import tipfleet.runtime.net.Network;
-import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.testing.ReservedPort;
 
 class RestoreCheckTest {
-    private final Resources open = new Resources();
-    private final Credentials credentials = Credentials.generate();
     private final Archive archive = Archives.over(new FakeObjectStore());
+    private final AddressBook book = new AddressBook(Seats.parse("a=a.example:7100,b=b.example:7100,c=c.example:7100"));
+    private final RestoreCheck besideAll = new RestoreCheck(archive, book, book::seats);
 
-    @AfterEach
-    void stop() {
-        open.close();
+    @Test
+    void noAcknowledgementIsNeededIfEveryNodeTakesPartWhereTheRecordHasIt() {
+        record(1, book.addresses());
+
+        assertThatNoException().isThrownBy(besideAll::requireNoSurvivors);
     }
 
     @Test
-    void nodesWhoseHostsRefuseConnectionsNeedNoAcknowledgement() {
-        String peer = running();
-        recordAt(stopped(), peer, stopped());
+    void aNodeThatIsNotHeardNeedsOne() {
+        record(1, book.addresses());
 
-        assertThatNoException().isThrownBy(() -> checkBeside(peer, stopped()));
+        assertThatThrownBy(new RestoreCheck(archive, book, () -> Set.of("a", "b"))::requireNoSurvivors)
+                .hasMessageContainingAll("alive at c.example:7100, and", "--force");
     }
 
     @Test
-    void aSilentNodeNeedsOne() throws IOException {
-        String silent = "127.0.0.1:"
-                + open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()))
-                        .getLocalPort();
+    void soDoesAnAddressThatOnlyTheRecordNames() {
+        record(1, Map.of("a", "old.example:7100", "b", "b.example:7100", "c", "c.example:7100"));
 
-        assertThatThrownBy(() -> checkBeside(running(), silent))
-                .hasMessageContainingAll("alive at " + silent + ", and", "--force");
+        assertThatThrownBy(besideAll::requireNoSurvivors)
+                .hasMessageContainingAll("alive at old.example:7100, and", "--clone");
     }
 
     @Test
-    void soDoesANodeThatRunsAtTheSiteWhichWroteTheRecord() {
-        String old = running();
-        recordAt(old, stopped(), stopped());
+    void andARecordThatNamesNone() {
+        record(1, null);
 
-        assertThatThrownBy(() -> checkBeside(running(), running()))
-                .hasMessageContainingAll("alive at " + old + ", and", "--clone");
+        assertThatThrownBy(besideAll::requireNoSurvivors).hasMessageContainingAll("before 0.7.0", "--force");
     }
 
-    private void checkBeside(String b, String c) throws IOException, InterruptedException {
-        AddressBook book = new AddressBook(Seats.parse("a=%s,b=%s,c=%s".formatted(stopped(), b, c)));
-        new RestoreCheck(archive, book, "a", open.add(new ApiClient(credentials))).requireNoSurvivors();
+    @Test
+    void aCloneNeedsABackupOnWhichNoFleetHasRun() throws IOException {
+        record(1, book.addresses());
+        assertThatThrownBy(besideAll::requireUnusedBackup).hasMessageContaining("tipfleet backup");
+
+        byte[] newest = ArchiveRecords.newestStored(archive, LogPosition.START).content().array();
+        archive.put(ArchiveKeys.SPARE_RECORD, newest, Duration.ofSeconds(5));
+        assertThatNoException().isThrownBy(besideAll::requireUnusedBackup);
+
+        record(2, book.addresses());
+        assertThatThrownBy(besideAll::requireUnusedBackup).hasMessageContaining("tipfleet backup");
     }
 
-    private void recordAt(String a, String b, String c) {
+    private void record(int generation, Map<String, String> addresses) {
         new ArchiveRecords(archive, Runnable::run)
                 .writeRecord(new Checkpoint(
-                        new LogPosition(3, 1, 1),
-                        StateEncoding.encode(ReplicatedState.Snapshot.EMPTY),
-                        Map.of("a", a, "b", b, "c", c)))
+                        new LogPosition(generation, 1, 1), StateEncoding.encode(ReplicatedState.Snapshot.EMPTY), addresses))
                 .join();
-    }
-
-    private String running() {
-        ApiServer server = open.add(ApiServer.bind(Network.loopback(credentials), 0));
-        server.start();
-        return server.endpoint().toString();
-    }
-
-    private String stopped() {
-        return "127.0.0.1:" + open.add(new ReservedPort()).number();
     }
 }

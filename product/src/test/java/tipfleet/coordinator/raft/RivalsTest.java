@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** Generations that no founding has stopped. */
 class RivalsTest {
@@ -40,14 +41,8 @@ class RivalsTest {
     void norDoTheyCostOneThatEveryNodeHasWhileItsRecordIsLate() {
         List<SimulatedMachine> live = List.of(a, b, c);
         List<SimulatedMachine> old = copyTwoHostsBeyondACut();
-        cluster.archive.refusesRecords = true;
-        cluster.run(200);
-        long served = cluster.leader().client().state;
-        cluster.run(200);
-        assertThat(live).allMatch(machine -> cluster.history.contains(machine.client().state, served));
+        long served = serveWithoutTheArchive();
 
-        live.forEach(machine -> machine.pause(millis(5000)));
-        cluster.archive.refusesRecords = false;
         foundAndVanish(old);
         cluster.run(8000);
 
@@ -84,6 +79,56 @@ class RivalsTest {
         assertThat(cluster.archive.newestPosition().generation()).isGreaterThan(rival);
         assertThat(cluster.machines)
                 .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served));
+    }
+
+    @Test
+    void ifTheyStayOneReplicaThatAnswersThemIsEnoughToKeepThatTip() {
+        List<SimulatedMachine> copies = copyTwoHostsBeyondACut();
+        long served = serveWithoutTheArchive();
+        CheckingListener leader = cluster.leader().client();
+        ReplicaChain chain =
+                new ReplicaChain(leader.leadingTerm(), leader.applied(), leader.restores, leader.snapshot(), 0, "r1");
+
+        takeOver(copies, () -> copies.forEach(copy -> copy.member().offer(chain)));
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
+    }
+
+    /** Their disks and the archive are as if the fleet had lost power when the copies were made, and then they would have to serve. */
+    @Test
+    void soDoTheyKeepItIfNobodyWhoKnowsItAnswers() {
+        List<SimulatedMachine> copies = copyTwoHostsBeyondACut();
+        long served = serveWithoutTheArchive();
+
+        takeOver(copies, () -> {});
+
+        long now = cluster.leader().client().state;
+        KnownIssue.shows(() -> assertThat(cluster.history.contains(now, served)).isTrue());
+    }
+
+    /** The live nodes are paused at the end, so that the copies reach the archive first. */
+    private long serveWithoutTheArchive() {
+        cluster.archive.refusesRecords = true;
+        cluster.run(200);
+        long served = cluster.leader().client().state;
+        cluster.run(200);
+        assertThat(List.of(a, b, c)).allMatch(machine -> cluster.history.contains(machine.client().state, served));
+        List.of(a, b, c).forEach(machine -> machine.pause(millis(5000)));
+        cluster.archive.refusesRecords = false;
+        return served;
+    }
+
+    /** The copies found a generation, and then the cut heals. */
+    private void takeOver(List<SimulatedMachine> copies, Runnable meanwhile) {
+        copies.forEach(SimulatedMachine::start);
+        cluster.await("the copies run", 4500, () -> {
+            meanwhile.run();
+            return copies.stream().allMatch(SimulatedMachine::holdsALeadersLog);
+        });
+        cluster.drop = (from, to, message) -> false;
+        cluster.run(8000);
+        assertThat(List.of(b, c)).allMatch(machine -> machine.client().replaced);
     }
 
     private void foundAndVanish(List<SimulatedMachine> old) {

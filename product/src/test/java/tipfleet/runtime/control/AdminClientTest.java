@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -41,7 +43,7 @@ class AdminClientTest {
 
     @Test
     void aNodeThatFindsASurvivorStopsARestoreOnlyIfNoOtherHasBegunIt() throws Exception {
-        URI wary = node(new ApiException(409, AdminClient.MAY_BE_ALIVE, "use --force"));
+        URI wary = node(new ApiException(409, "nodes_may_be_alive", "use --force"));
 
         assertThatThrownBy(() -> new AdminClient(api, List.of(node(false), wary, node(true)))
                         .restore(AdminClient.RestoreWord.NONE))
@@ -52,16 +54,35 @@ class AdminClientTest {
         assertThat(permits).hasValue(2);
     }
 
+    @Test
+    void aNodeOfTheLastReleaseRestoresOnlyByForceAndStopsNoOther() throws Exception {
+        URI old = node(call -> call.allowOnlyParameters());
+        AdminClient mixed = new AdminClient(api, List.of(old, node(true), old));
+
+        assertThatThrownBy(() -> new AdminClient(api, List.of(old)).restore(AdminClient.RestoreWord.NONE))
+                .hasMessageContaining("only with --force");
+        mixed.restore(AdminClient.RestoreWord.NONE);
+        mixed.restore(AdminClient.RestoreWord.THIS_IS_A_CLONE);
+        assertThat(permits).hasValue(2);
+
+        mixed.restore(AdminClient.RestoreWord.THEY_ARE_DEAD);
+        assertThat(permits).hasValue(5);
+    }
+
     private URI node(boolean hasArchive) {
-        return node(hasArchive ? null : new ApiException(503, "archive_away", "not mounted"));
+        return hasArchive ? node(_ -> {}) : node(new ApiException(503, "archive_away", "not mounted"));
     }
 
     private URI node(ApiException refusal) {
+        return node(_ -> {
+            throw refusal;
+        });
+    }
+
+    private URI node(Consumer<ApiCall> check) {
         ApiServer server = open.add(ApiServer.bind(Network.loopback(credentials), 0));
         server.route("POST", "/v1/restore", Set.of(), call -> {
-                    if (refusal != null) {
-                        throw refusal;
-                    }
+                    check.accept(call);
                     permits.incrementAndGet();
                     call.respondJson(200, Map.of());
                 })
