@@ -4,15 +4,15 @@ Found by a model that reviewed the limits. Old coordinator nodes that cannot rea
 
 **A first fix failed.** The node called every other address, and took a refused connection for a dead node. A firewall refuses in the same way, and records from before 0.7.0 name no address to call. A model that reviewed the fix found both.
 
-**Fix.** Nothing proves a death, so nothing is called. Each seat's node must be heard on the nodes' own links, and the newest record must name no other address (`RestoreCheck`). Otherwise the restore needs `--force` or `--clone`.
+**Fix.** No call proves a death, so nothing is called. Each address in the settings and the newest record must have a node that is heard on the nodes' own links, or be a port that this host can bind (`RestoreCheck`). Otherwise the restore needs `--force` or `--clone`.
 The command stops at the first node's refusal, so a refused restore has begun nowhere.
 
 **Nodes of 0.7.0** rejected `--force` and `--clone`, and restored at once without them. The command now always sends a parameter, which they reject. It then passes over them, or with `--force` asks again without it.
 
 **`--clone` took any archive.** On the live one it would end the fleet as `--force` does. The newest record must now have a backup's spare, which no longer holds once a fleet has led there. To compare locations would not do: one store has many names, and one path many disks.
 
-**Cost.** A restore with a node down, or on new addresses, needs `--force`. A copy that another tool has made must pass through `tipfleet backup` before it is cloned.
+**Cost.** A restore with another host's node down, or on new hosts, needs `--force`. A copy that another tool has made must pass through `tipfleet backup` before it is cloned.
 
-**What no check can see.** A second site with the same host names looks like the first one with empty disks.
+**What no check can see.** A second site with the same addresses, loopback included, looks like the first one with empty disks.
 
 **Tests.** `RestoreCheckTest`, `AdminClientTest`, `RestoreIT` and `LostQuorumIT.besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone`. The fault runs restore without `--force`.

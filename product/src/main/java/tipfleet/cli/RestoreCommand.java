@@ -29,7 +29,7 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--force",
             description =
-                    "Restore although a node does not take part, or the archive's record names other addresses, or none."
+                    "Restore although a node does not take part, or the archive's record names other hosts, or none."
                             + " Only if the nodes there are dead or about to be: they may go on giving older answers.")
     private boolean force;
 

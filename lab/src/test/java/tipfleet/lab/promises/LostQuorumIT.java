@@ -242,17 +242,16 @@ class LostQuorumIT {
         assertThat(unsafe.err()).contains("is in force, but");
     }
 
-    /** C's host refuses connections, as a firewall in front of a running node would. */
     @Test
     void besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone() throws Exception {
-        fleet.kill(C);
-        wipeAndRestart(A, B);
-        awaitAlarm("run `tipfleet restore`");
+        wipeAndRestart(A, B, C);
+        fleet.awaitTheCallForARestore();
+        fleet.pause(C);
 
         Launcher.Result unforced = fleet.run("restore");
         Launcher.Result clone = fleet.run("restore", "--clone");
         Launcher.Result forced = fleet.run("restore", "--force");
-        wipeAndRestart(C);
+        fleet.resume(C);
 
         assertThat(List.of(unforced.status(), clone.status())).doesNotContain(0);
         assertThat(unforced.err()).contains("may be alive", "--force");

@@ -1,6 +1,10 @@
 package tipfleet.coordinator.node;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +13,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tipfleet.coordinator.raft.Checkpoint;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.archive.Archive;
@@ -34,8 +39,8 @@ final class RestoreCheck {
     }
 
     /**
-     * Nodes that a restore leaves running give older answers for as long as they cannot read the restored fleet's archive. Nothing shows that
-     * a node is dead: a firewall refuses connections as an idle host does. So each address must have a node that takes part.
+     * Nodes that a restore leaves running give older answers for as long as they cannot read the restored fleet's archive. A call cannot show that
+     * a node is dead: a firewall refuses connections as an idle host does. So each address must have a node that takes part, or be a free port of this host.
      */
     void requireNoSurvivors() throws IOException, InterruptedException {
         Optional<Checkpoint> record = ArchiveRecords.newestSound(marked());
@@ -43,12 +48,12 @@ final class RestoreCheck {
         if (recorded == null) {
             throw mayBeAlive("addresses that the archive does not name, since its record is from before 0.7.0");
         }
-        for (int look = 0; !heardSeats.get().containsAll(book.seats()) && look < LOOKS_FOR_PEERS; look++) {
+        for (int look = 0; !unaccounted(Map.of()).isEmpty() && look < LOOKS_FOR_PEERS; look++) {
             Thread.sleep(LOOK_INTERVAL);
         }
-        List<String> unheard = unheard(recorded);
-        if (!unheard.isEmpty()) {
-            throw mayBeAlive(String.join(", ", unheard));
+        List<String> survivors = unaccounted(recorded);
+        if (!survivors.isEmpty()) {
+            throw mayBeAlive(String.join(", ", survivors));
         }
     }
 
@@ -68,13 +73,32 @@ final class RestoreCheck {
         return archive.marker(ARCHIVE_TIMEOUT).map(archive::of).orElse(archive);
     }
 
-    private List<String> unheard(Map<String, String> recorded) {
+    private List<String> unaccounted(Map<String, String> recorded) {
         Map<String, String> present = book.addresses();
         List<String> heard = heardSeats.get().stream().map(present::get).toList();
         return Stream.concat(present.values().stream(), recorded.values().stream())
                 .filter(address -> !heard.contains(address))
                 .distinct()
+                .filter(address -> !isFreeHere(Endpoint.parse(address)))
                 .toList();
+    }
+
+    /** A socket that never listens cannot keep a node that is just starting from its port. */
+    private static boolean isFreeHere(Endpoint address) {
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            InetAddress[] hosts = InetAddress.getAllByName(address.host());
+            for (InetAddress host : hosts) {
+                // Some hosts may bind any address.
+                if (!host.isLoopbackAddress() && NetworkInterface.getByInetAddress(host) == null) {
+                    return false;
+                }
+            }
+            socket.bind(new InetSocketAddress(hosts[0], address.port()));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static ApiException mayBeAlive(String where) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -17,10 +19,12 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.testing.ReservedPort;
 
+/** The addresses are reserved for examples, and nothing is sent to them. */
 class RestoreCheckTest {
     private final Archive archive = Archives.over(new FakeObjectStore());
-    private final AddressBook book = new AddressBook(Seats.parse("a=a.example:7100,b=b.example:7100,c=c.example:7100"));
+    private final AddressBook book = new AddressBook(Seats.parse("a=192.0.2.1:7100,b=192.0.2.2:7100,c=192.0.2.3:7100"));
     private final RestoreCheck besideAll = new RestoreCheck(archive, book, book::seats);
 
     @Test
@@ -35,19 +39,31 @@ class RestoreCheckTest {
         record(1, book.addresses());
 
         assertThatThrownBy(new RestoreCheck(archive, book, () -> Set.of("a", "b"))::requireNoSurvivors)
-                .hasMessageContainingAll("alive at c.example:7100, and", "--force");
+                .hasMessageContainingAll("alive at 192.0.2.3:7100, and", "--force");
     }
 
     @Test
     void soDoesAnAddressThatOnlyTheRecordNames() {
-        record(1, Map.of("a", "old.example:7100", "b", "b.example:7100", "c", "c.example:7100"));
+        record(1, Map.of("a", "192.0.2.9:7100", "b", "192.0.2.2:7100", "c", "192.0.2.3:7100"));
 
         assertThatThrownBy(besideAll::requireNoSurvivors)
-                .hasMessageContainingAll("alive at old.example:7100, and", "--clone");
+                .hasMessageContainingAll("alive at 192.0.2.9:7100, and", "--clone");
     }
 
     @Test
-    void andARecordThatNamesNone() {
+    void unlessItIsAFreePortOfThisHost() throws IOException {
+        try (ReservedPort port = new ReservedPort()) {
+            record(1, Map.of("a", "127.0.0.1:" + port.number()));
+            assertThatNoException().isThrownBy(besideAll::requireNoSurvivors);
+
+            try (var _ = new ServerSocket(port.number(), 1, InetAddress.getLoopbackAddress())) {
+                assertThatThrownBy(besideAll::requireNoSurvivors).hasMessageContaining("alive at 127.0.0.1");
+            }
+        }
+    }
+
+    @Test
+    void aRecordThatNamesNoAddressNeedsOne() {
         record(1, null);
 
         assertThatThrownBy(besideAll::requireNoSurvivors).hasMessageContainingAll("before 0.7.0", "--force");
