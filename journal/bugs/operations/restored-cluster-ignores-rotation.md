@@ -8,6 +8,10 @@ Found by a model that tested the operator's tools. Each command ended with 0, bu
 
 **A restart still forgot it**, and a node that started after the revocation had never known the token. Now the list of revocations has tokens' digests too, and each node keeps it in its data folder (`ClusterFolderTest.itHoldsAtANodeThatRestartsToo`).
 
-**What is left.** A gateway has no folder, and an emptied one remembers nothing. They could learn the list only from other nodes, which would let any one node shut out the rest. Tokens that 0.7.0 revoked are not listed.
+**Tokens that 0.7.0 had revoked came back**, as a model that read the fix saw. That release listed only the holder's certificates. The file `token-serials` now ties each token to one of them. It is a file of its own, since 0.7.0 would reject a longer line in `tokens`.
+
+**What is left.** A gateway has no folder, and an emptied one remembers nothing. Its credentials are then byte for byte those of a cluster that revoked nobody, so only another node could tell it, and the first that it dials may be the revoked one.
+To pass the list on over links would shorten that, but would let any one node shut out the rest for good, since a revocation is never taken back. Gateways take no tokens, so there only a revoked node's certificate counts.
+Folders that 0.7.0 wrote have no `token-serials` until the next `credentials` command.
 
 **Test.** `ClusterFolderTest.aClusterThatWasRestoredFromBeforeARevocationStillRotatesAndTheRevocationHolds`.

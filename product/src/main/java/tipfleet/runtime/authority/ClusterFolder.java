@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import tipfleet.runtime.authority.Registry.Issued;
 import tipfleet.runtime.net.CredentialFiles;
 import tipfleet.runtime.net.CredentialRole;
@@ -147,7 +150,7 @@ public final class ClusterFolder {
             default -> List.of(edition(oldest + 1), edition(oldest));
         };
         List<String> authorities = new ArrayList<>();
-        List<String> tokens = new ArrayList<>();
+        Map<String, Issued> tokens = new LinkedHashMap<>();
         for (Edition edition : editions) {
             authorities.add(edition.authority().pem());
             for (String seed : revokedTokenSeeds) {
@@ -157,8 +160,7 @@ public final class ClusterFolder {
             for (Issued issued : registry.holders().values()) {
                 if (!issued.holder().role().isNode()) {
                     String token = edition.authority().token(issued.tokenSeed());
-                    tokens.add(CredentialFiles.tokenDigest(token) + " "
-                            + issued.holder().role());
+                    tokens.put(CredentialFiles.tokenDigest(token), issued);
                 }
             }
         }
@@ -167,8 +169,10 @@ public final class ClusterFolder {
             write(folder, CredentialFiles.AUTHORITIES, authorities);
             write(folder, CredentialFiles.REVOKED, registry.revoked());
             certify(issued, editions.getFirst().authority());
+        }
+        for (Issued issued : registry.holders().values()) {
             writeSecrets(issued, editions, tokens);
-            write(folder, CredentialFiles.CLUSTER, List.of(cluster));
+            write(folder(issued.holder()), CredentialFiles.CLUSTER, List.of(cluster));
         }
         renewals.clear();
         revokedTokenSeeds.clear();
@@ -191,7 +195,7 @@ public final class ClusterFolder {
         }
     }
 
-    private void writeSecrets(Issued issued, List<Edition> editions, List<String> tokens)
+    private void writeSecrets(Issued issued, List<Edition> editions, Map<String, Issued> tokens)
             throws IOException, GeneralSecurityException {
         Path folder = folder(issued.holder());
         if (!issued.holder().role().isNode()) {
@@ -205,12 +209,19 @@ public final class ClusterFolder {
         // The secret stays a bearer token only while all who know it may do everything anyway.
         if (holders().stream().anyMatch(holder -> holder.role() != CredentialRole.ANY)
                 || Files.exists(folder.resolve(CredentialFiles.TOKENS))) {
-            write(folder, CredentialFiles.TOKENS, tokens);
+            write(folder, CredentialFiles.TOKEN_SERIALS, lines(tokens, owner -> owner.serials().getFirst()));
+            write(folder, CredentialFiles.TOKENS, lines(tokens, owner -> owner.holder().role()));
         }
         write(
                 folder,
                 CredentialFiles.SECRET,
                 editions.stream().map(Edition::secret).toList());
+    }
+
+    private static List<String> lines(Map<String, Issued> tokens, Function<Issued, Object> value) {
+        return tokens.entrySet().stream()
+                .map(token -> token.getKey() + " " + value.apply(token.getValue()))
+                .toList();
     }
 
     private Edition edition(int number) throws IOException, GeneralSecurityException {

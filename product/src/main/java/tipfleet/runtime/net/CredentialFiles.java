@@ -27,6 +27,8 @@ public final class CredentialFiles {
     public static final String REVOKED = "revoked";
     /** The SHA-256 and role of each bearer token that is accepted. Without this file, the secret is the one token. */
     public static final String TOKENS = "tokens";
+    /** The SHA-256 of each of those tokens, and the serial number of its holder's first certificate. Release 0.7.0 revoked only the latter. */
+    public static final String TOKEN_SERIALS = "token-serials";
     /** The holder's bearer token, for programs other than tipfleet. */
     public static final String TOKEN = "token";
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +41,22 @@ public final class Credentials {
             CredentialFiles.HOST_KEY,
             CredentialFiles.AUTHORITIES,
             CredentialFiles.REVOKED,
-            CredentialFiles.TOKENS);
+            CredentialFiles.TOKENS,
+            CredentialFiles.TOKEN_SERIALS);
 
     /** The tokens are by their digests. */
     private record Content(
             List<String> secrets,
             Map<String, CredentialRole> tokens,
-            @Nullable TlsIdentity tls) {}
+            Map<String, BigInteger> tokenSerials,
+            @Nullable TlsIdentity tls) {
+        boolean isRevoked(String digest) {
+            BigInteger serial = tokenSerials.get(digest);
+            return tls != null
+                    && (tls.revoked().contains(new BigInteger(digest, 16))
+                            || (serial != null && tls.revoked().contains(serial)));
+        }
+    }
 
     private final String cluster;
     private final TlsChannels channels = new TlsChannels(this);
@@ -67,7 +77,7 @@ public final class Credentials {
     /** A new cluster's name and secret. */
     public static Credentials generate() {
         List<String> secrets = List.of(randomHex(32));
-        return new Credentials(randomHex(8), new Content(secrets, asTokens(secrets), null));
+        return new Credentials(randomHex(8), new Content(secrets, asTokens(secrets), Map.of(), null));
     }
 
     /** Reads a folder that {@code tipfleet init} or {@code tipfleet up} made. */
@@ -152,9 +162,7 @@ public final class Credentials {
     CredentialRole roleOfToken(String token) {
         Content now = content;
         String digest = CredentialFiles.tokenDigest(token);
-        return now.tls() != null && now.tls().revoked().contains(new BigInteger(digest, 16))
-                ? null
-                : now.tokens().get(digest);
+        return now.isRevoked(digest) ? null : now.tokens().get(digest);
     }
 
     /** Enforces the revocations in that file too, and adds all others to it from now on. */
@@ -165,7 +173,7 @@ public final class Credentials {
             if (!all.revoked().equals(given.revoked())) {
                 LOG.warn("the credentials lack a revocation; it stays in force, since {} has it", file.path());
                 remembersMoreThanFolder = true;
-                content = new Content(content.secrets(), content.tokens(), all);
+                content = new Content(content.secrets(), content.tokens(), content.tokenSerials(), all);
                 channels.closeDistrusted(all);
             }
             revocations = file;
@@ -236,7 +244,7 @@ public final class Credentials {
             }
             remembersMoreThanFolder = forgets;
             after = after.alsoRevoking(before.revoked());
-            content = new Content(fresh.secrets(), tokens, after);
+            content = new Content(fresh.secrets(), tokens, fresh.tokenSerials(), after);
             LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
             provedLinks.retireDistrusted();
@@ -249,7 +257,7 @@ public final class Credentials {
     private static Content read(Path folder) throws IOException, GeneralSecurityException {
         TlsIdentity tls = Files.exists(folder.resolve(CredentialFiles.HOST_KEY)) ? TlsIdentity.read(folder) : null;
         if (tls != null && !tls.self().role().isNode()) {
-            return new Content(List.of(randomHex(32)), Map.of(), tls);
+            return new Content(List.of(randomHex(32)), Map.of(), Map.of(), tls);
         }
         List<String> secrets = CredentialFiles.lines(folder.resolve(CredentialFiles.SECRET));
         if (secrets.isEmpty() || secrets.stream().anyMatch(secret -> secret.length() < MIN_SECRET_LENGTH)) {
@@ -258,16 +266,20 @@ public final class Credentials {
         Path tokens = folder.resolve(CredentialFiles.TOKENS);
         boolean secretIsToken =
                 Files.notExists(tokens) && (tls == null || tls.self().role() == CredentialRole.ANY);
-        return new Content(secrets, secretIsToken ? asTokens(secrets) : readTokens(tokens), tls);
+        return new Content(
+                secrets,
+                secretIsToken ? asTokens(secrets) : readByDigest(tokens, CredentialRole::parse),
+                readByDigest(folder.resolve(CredentialFiles.TOKEN_SERIALS), serial -> new BigInteger(serial, 16)),
+                tls);
     }
 
-    private static Map<String, CredentialRole> readTokens(Path file) throws IOException {
-        Map<String, CredentialRole> tokens = new HashMap<>();
+    private static <T> Map<String, T> readByDigest(Path file, Function<String, T> parse) throws IOException {
+        Map<String, T> values = new HashMap<>();
         for (String line : CredentialFiles.lines(file)) {
-            String[] digestAndRole = line.split(" ", 2);
-            tokens.put(digestAndRole[0], CredentialRole.parse(digestAndRole[digestAndRole.length - 1]));
+            String[] digestAndValue = line.split(" ", 2);
+            values.put(digestAndValue[0], parse.apply(digestAndValue[digestAndValue.length - 1]));
         }
-        return tokens;
+        return values;
     }
 
     private static Map<String, CredentialRole> asTokens(List<String> secrets) {

@@ -25,6 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import tipfleet.runtime.net.CredentialFiles;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -179,11 +182,18 @@ class ClusterFolderTest {
         assertThat(withToken(fresh, "token", route)).isEqualTo(200);
     }
 
-    @Test
-    void itHoldsAtANodeThatRestartsToo() throws Exception {
+    /** Release 0.7.0 listed no token among the revocations. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itHoldsAtANodeThatRestartsToo(boolean byTheLastRelease) throws Exception {
         Path revoked = copy(PUBLISHING);
         ClusterFolder backup = backUpAndRevoke(PUBLISHING);
         Path running = copy(SERVER);
+        if (byTheLastRelease) {
+            List<String> lines = new ArrayList<>(Files.readAllLines(running.resolve("revoked")));
+            assertThat(lines.remove(CredentialFiles.tokenDigest(Files.readString(revoked.resolve("token")).strip()))).isTrue();
+            Files.write(running.resolve("revoked"), lines);
+        }
         Path data = folder.resolve("data");
         Network.loopback(Credentials.load(running)).openData(data, "feed").close();
 
