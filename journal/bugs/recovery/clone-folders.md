@@ -26,3 +26,4 @@ Stopping that node ends the wait. So does `tipfleet restore`, which goes on from
 **Rejected.** A new fleet id for the clone: the marker, every folder's label and the shards' salt all come from it.
 
 **Tests.** In `RestoresTest`, from `theFleetGoesOnBesideTheNodeOfADeclaredCloneThoughAnotherIsDown` to `aGenerationThatWasFoundedWithoutTheArchiveIsNotTakenForAClones`.
+The two waits are `theFleetGoesOnBesideTheReplicaOfAnUndeclaredClone` and the test after it, which are expected to fail. The founder hears the same in both, so only one of them could ever pass, and it would break a promise in the other.

@@ -14,5 +14,6 @@ It costs nothing if that generation settled nothing, since no stamp names it, so
 **Cost.** By arithmetic, up to about 80 KB in each record. After some 500 foundings that each settled blocks, objects that are stamped before them count as another history's, and are mended as after a put-back.
 
 **What is left.** What a lineage had dropped before level 2 is gone. A founder sees at least the last 512 generations, so the wait for an operator has only moved there.
+No bounded memory ends it: the founder must know whether the record's generation is one of its own ancestors, and `HistoriesModel` loses a tip if it trusts what it has forgotten. `RestoresTest.norOneThatIsOlderThanTheLogsRemember` is expected to fail.
 
 **Tests.** `LogStampTest.aHistoryThatWasLostWithoutARestoreStaysLostForEver` and the test after it, and `RestoresTest.norDoesOneInAnArchiveThatLacksThoseClaims`.

@@ -16,4 +16,4 @@ The founder says what it waits for, in its log and in `tipfleet status`.
 
 **Test.** `LostQuorumIT.withTheArchiveAwayTheTipMovesAndALostQuorumReturnsOnlyWithEveryNode` shows the wait, and `RecoveryTest.withoutTheArchiveTheyWaitForTheThirdAndLoseNoCommit` plays the second run.
 
-What stays is shown by `RecoveryLimitsTest.twoIntactDisksOfThreeRecoverWhileTheArchiveIsAway`, which is expected to fail.
+The promises allow that wait, and `RecoveryLimitsTest.twoIntactDisksOfThreeWaitForTheArchive` shows it.

@@ -19,6 +19,7 @@ It is the promises' case of old disks on most nodes, whose tips are owed only if
 **A narrower rule, not built.** A founder could wait until some replica answers, which would save the tip where the copies reach none. But no coordinator could then start before its replicas, and one replica with an empty folder would end the wait.
 
 **Cost.** The same disks and archive arise if every disk went back while the archive was late, the fleet served on, and the later disks were then put in again. That went on from the record, and now needs `tipfleet restore`.
-`RecoveryTest.backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor` asks for the stop and the command, and then for all that it asked before.
+`RecoveryTest.backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor` asks for the stop and the command, and then for all that it asked before. If the lost history served nothing, it asks for no command.
+To go on from the record would lose the live nodes' tip whenever they restart before they have seen the copies' claim, since their disks are then the same in both cases.
 
 **Tests.** `RivalsTest.norDoTheyCostOneThatEveryNodeHasWhileItsRecordIsLate`, `ifTheyHaveChosenNoTipTheFleetGoesOnByItself` and `ifTheyStayOneReplicaThatAnswersThemIsEnoughToKeepThatTip`. The test after that one shows the loss.

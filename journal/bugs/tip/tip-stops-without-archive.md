@@ -13,4 +13,4 @@ and no archive behind them, and P4's "down to one survivor" would fail, since th
 What could be fixed was room that went to other things: [staged blocks](../publishing/publish-staged-branches-stop-the-tip.md), [abandoned tips](fork-burst-stops-the-tip.md),
 [headers](../disk-room/history-headers-fill-budget.md), and a [full folder that could not cut](../disk-room/history-oversized-part-stops-tip.md).
 
-**Test**, expected to fail: `RoomTest.withTheArchiveAwayABudgetThatIsFullOfUnsealedBlocksStopsImports`.
+P4 allows this wait, and `RoomTest.withTheArchiveAwayABudgetThatIsFullOfUnsealedBlocksStopsImports` shows it.

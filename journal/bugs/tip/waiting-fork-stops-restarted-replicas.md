@@ -15,6 +15,7 @@ of older branches. The leader also named no started tip if it had been restarted
 fork window, or a ledger that finalizes at once. The store would have to hold back what a choice settles until its start; I did not try that.
 
 Two fixes at the leader were weighed later, by argument only. It could make nothing final above the served tip until the next move. But a replica may need the room that this frees before it can import the next block, so the tip could stand for good, and a quiet ledger would not seal.
+Say large blocks follow empty ones, and fill the disk before the tip moves. The move then frees only the empty ones, and no next move comes. To catch up without a new block needs a new event in the chain.
 Or it could step at most one fork window at a time. With a small window and a slow archive the tip would then fall ever further behind, and a whole branch must still be one step. Each is worse than one replica's refusals under two faults.
 
 **Tests.** `ReplicaSessionTest.itDoesSoTooIfTheChoiceIsAForkAndItHasThatBlock` and `itDoesSoTooIfTheChoiceMakesThatTipTheRoot`, `ImportPlanTest.anAbandonedTipIsHeldOnlyWithItsAncestors`, and

@@ -184,7 +184,9 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
 
     @Override
     public void syncedEverywhere(long term, long number) {
-        noteSafe(term, number);
+        if (history.startsUnrecordedTips) {
+            noteSafe(term, number);
+        }
         if (history.owesWhatAllHaveSynced) {
             recordWritten(term, number);
         }

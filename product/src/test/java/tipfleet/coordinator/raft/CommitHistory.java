@@ -32,6 +32,9 @@ final class CommitHistory {
     /** True while only a minority of disks may go back. What every member has synced then counts as recorded. */
     boolean owesWhatAllHaveSynced;
 
+    /** False if no replica holds the new blocks, so that no tip starts on what every member has synced. */
+    boolean startsUnrecordedTips = true;
+
     /** For a test that judges a loss itself. */
     boolean owesNothing;
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All times here are simulated. */
 class FailoverTest {
     /** A lost quorum comes back as a new generation, whose founder gives the replicas two seconds. */
-    private static final long FOUNDING_MILLIS = 4_000;
+    private static final long FOUNDING_MILLIS = 3_000;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})

@@ -113,8 +113,10 @@ class RandomFaultsTest {
                 cluster.machines.forEach(
                         machine -> machine.post(() -> machine.member().restore()));
             }
+            // A pause or a slow call may last 2 s into the calm, and a founder then gives the replicas 2 s.
+            cluster.awaitProgress(6000);
             cluster.run(10_000);
-            cluster.awaitProgress(5000);
+            cluster.awaitProgress(3000);
             int committed = cluster.history.frontier().getValue();
             cluster.await(
                     "all catch up",

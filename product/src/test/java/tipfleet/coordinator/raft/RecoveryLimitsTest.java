@@ -34,15 +34,17 @@ class RecoveryLimitsTest {
     }
 
     @Test
-    void twoIntactDisksOfThreeRecoverWhileTheArchiveIsAway() {
+    void twoIntactDisksOfThreeWaitForTheArchive() {
         cluster.archive.away = true;
         cluster.machines.getFirst().crash();
         cluster.machines.getLast().crash();
         cluster.machines.getLast().start();
 
         cluster.run(60_000);
+        assertThat(cluster.findLeader()).isEmpty();
 
-        KnownIssue.shows(() -> assertThat(cluster.findLeader()).isPresent());
+        cluster.archive.away = false;
+        cluster.awaitProgress(10_000);
     }
 
     /** A call here stands for three requests of 0.4 s. With a node down, the next tip needs the new leader's first record and its own. */

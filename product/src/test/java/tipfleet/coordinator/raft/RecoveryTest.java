@@ -226,13 +226,15 @@ class RecoveryTest {
         assertThat(generationOfLeader(cluster)).isGreaterThan(before);
     }
 
-    /** The lost history has far more entries and terms than the one that replaced it. Both have served, so the operator must choose. */
-    @Test
-    void backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor() {
+    /** The lost history has far more entries and terms than the one that replaced it. If both have served, the operator must choose. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor(boolean hasServed) {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         cluster.allowOldDisks();
         List<byte[]> early = disks(cluster);
         cluster.archive.away = true;
+        cluster.history.startsUnrecordedTips = hasServed;
         for (int election = 0; election < 6; election++) {
             restart(cluster.leader(), cluster.leader().disk);
             cluster.run(3000);
@@ -245,10 +247,12 @@ class RecoveryTest {
         cluster.run(500);
 
         restartAll(cluster, lost);
-        cluster.run(10_000);
-        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
-        cluster.machines.forEach(machine -> machine.member().restore());
-        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
+        if (hasServed) {
+            cluster.run(10_000);
+            assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
+            cluster.machines.forEach(machine -> machine.member().restore());
+            cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
+        }
 
         Set<SimulatedMachine> led = new HashSet<>();
         for (int turn = 0; turn < 100 && led.size() < cluster.machines.size(); turn++) {

@@ -451,6 +451,21 @@ class RestoresTest {
     @Test
     void norDoesOneInAnArchiveThatLacksThoseClaims() {
         cluster.history.level = FeatureLevel.TWO;
+
+        putTheArchiveBackBy66Foundings();
+
+        assertThat(cluster.findLeader()).isPresent();
+    }
+
+    /** Level 1 remembers 64 generations. The same wait comes at level 2 after eight times as many. */
+    @Test
+    void norOneThatIsOlderThanTheLogsRemember() {
+        putTheArchiveBackBy66Foundings();
+
+        KnownIssue.shows(() -> assertThat(cluster.findLeader()).isPresent());
+    }
+
+    private void putTheArchiveBackBy66Foundings() {
         Runnable putArchiveBack = cluster.archive.backUp();
         found(66, 0);
         old.forEach(SimulatedMachine::crash);
@@ -459,8 +474,6 @@ class RestoresTest {
         putArchiveBack.run();
         old.forEach(SimulatedMachine::start);
         cluster.run(16_000);
-
-        assertThat(cluster.findLeader()).isPresent();
     }
 
     @Test
@@ -587,6 +600,32 @@ class RestoresTest {
 
         assertProgressFrom(served);
         assertThat(a.member().restores()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFleetGoesOnBesideTheReplicaOfAnUndeclaredClone(boolean madeByRestore) {
+        Clone clone = madeByRestore ? rehearseARestore() : cloneEveryDisk();
+        long served = cluster.leader().client().state;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+
+        offerFor8Seconds(clone.chain(), old);
+
+        KnownIssue.shows(() -> assertThat(old)
+                .allMatch(machine -> machine.votes() && cluster.history.contains(machine.client().state, served)));
+    }
+
+    @Test
+    void theFleetGoesOnFromAReplicaIfTheArchiveAndEveryDiskGoBackPastAFounding() {
+        List<byte[]> disks = old.stream().map(machine -> machine.disk).toList();
+        ReplicaChain chain = loseAHistory(false, 1);
+        old.forEach(machine -> machine.disk = disks.get(old.indexOf(machine)));
+        old.forEach(SimulatedMachine::start);
+
+        offerFor8Seconds(chain, old);
+
+        KnownIssue.shows(() -> assertThat(old).allMatch(SimulatedMachine::votes));
     }
 
     @Test

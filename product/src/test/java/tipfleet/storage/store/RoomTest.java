@@ -229,7 +229,7 @@ class RoomTest {
                 assertThat(e).hasMessageContaining("not sealed in the archive yet");
             }
 
-            KnownIssue.shows(() -> assertThat(store.settledCount()).isEqualTo(100));
+            assertThat(store.settledCount()).isBetween(1L, 99L);
         }
     }
 
