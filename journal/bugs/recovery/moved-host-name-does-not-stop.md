@@ -8,4 +8,4 @@ Found by a model that read the rule for start numbers, and suspected of wrong an
 
 **Fix.** A greeting now says if the peer has found another process at the seat's address that runs Raft, and gives its number. That is no dead process's, so the older one stops.
 
-**Tests.** `RestoresTest.soDoesOneThatWasReplacedByMovingItsHostName`.
+**Tests.** `RestoresTest.soDoesOneThatWasReplacedByMovingItsHostName`, and on real links `PeerLinksTest.aProcessWhoseHostNameLeadsToItsSuccessorStopsForGood`.

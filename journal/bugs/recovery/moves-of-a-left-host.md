@@ -32,12 +32,20 @@ It now makes one (`RestoresTest.anIdleLeaderClaimsAgainEvenIfTheCopyIsOfItsOwnGe
 **Two more ways**, which a tester showed. A left node that joined a founding kept its moves, and was then believed. And an empty node took a left host's moves, and passed them on.
 Both judged a greeting by their own restores alone. Now a node that has no past, or lacks its greeter's restore, first asks the archive for the fleet's. It ignores a left greeter's moves, and if it is left itself it takes the greeter's in place of its own.
 A node is greeted before it can answer a claim, so this comes before any founding. I did not give each move its restores, since a restore in place must keep its moves, and would have to rename them at every front.
-The tests are `PeerLinksTest.anOldHostForgetsThemBeforeItCanJoinAFoundingOfTheRestoredFleet`, `butNotOnAPeersWordAlone` and `anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials`. Moves are not modelled: they decide only who is spoken to.
+The tests are `PeerLinksTest.anOldHostForgetsThemBeforeItCanJoinAFoundingOfTheRestoredFleet`, `butNotOnAPeersWordAlone` and `anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials`.
 
-**What is left.** Each has a test that is expected to fail.
+**Both came back while the archive was away.** A node's moves counted as those of whatever log it had, and an empty node's as an operator's. Now they have an origin: the restores of the log that the node started on, or of the peer that it heard them from (`MoveOrigin`).
+A greeting names the origin, so restored nodes ignore such moves. A node that then runs on a later log takes a peer's moves in their place. Until then it stores none, and tells no front.
+If no peer has newer ones for 5 s, the fleet was restored where it stood, and they hold. `MovesModel` came first, and fails without each of the three rules.
+The tests are `PeerLinksTest.butItPassesThemOnToNoRestoredNodeAndNoFront` and the two after it, and `MovesTest.anOldHostThatJoinsAFoundingStoresNoneOfTheLostSitesMoves`.
 
-- If the archive is silent for 2 s, or is a copy from before the restore, an empty node believes what it hears. It hears the same in a fleet that was never restored, where it must believe it to rejoin. An idle leader ends the second case within a second.
-- A moved node that starts only after a restore stays out. It looks like a lost site's host whose folder was emptied, and taking that one's move would unseat a live node.
-- By reading, a host on 0.5.0 is still believed. That has no test.
-(`MovesTest.anOldHostThatJoinsAFoundingStoresNoneOfTheLostSitesMoves`). Dropping them on entry would also drop the true moves of a fleet that is restored in place. And an empty node takes a left host's moves, and passes them on
-(`PeerLinksTest.anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials`). Both tests are expected to fail. One rule might end them all: each move names its restores wherever it goes, and not only in the archive. I did not build it. By reading, a host on 0.5.0 is still believed.
+**Rejected.** A restore could outbid each of the archive's moves with one to the new address, which would need no origins. But a clone's folder would then lead the real fleet to the clone.
+
+**A greeting could outlive its link.** It waited up to 2 s for the archive, and then seated a process that might have gone. A model that read the fix saw that. `PeerLinksTest.aGreetingIsDroppedIfItsLinkClosesWhileTheArchiveIsAsked` shows it.
+
+**What is left.** The first three have tests that are expected to fail.
+
+- If the archive is silent, an empty node believes an old host's moves for its own use. It hears the same in a fleet that was never restored, where it must believe them to rejoin. They can keep it out until the archive answers. If it and that host hear no restored node, they also tell the fronts.
+- If the archive is a copy from before the restore, an empty node believes that too. An idle leader ends this within a second.
+- A moved node that starts only after `restore --force` stays out. The operator has said that it is dead, and it looks like a lost site's host whose folder was emptied. Taking that one's move would unseat a live node.
+- By reading, a host on 0.5.0 is still believed, and so is an old host that restarts in the moment between joining and being greeted.

@@ -144,6 +144,15 @@ class ModelCheckTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anOldHostWithTheLostSitesMoves(MovesModel.Flaw flaw) {
+        boolean sound = flaw == MovesModel.Flaw.NONE;
+        for (MovesModel.History third : sound ? List.of(MovesModel.History.values()) : List.of(MovesModel.History.NONE)) {
+            check("moves, " + third + ", " + flaw, sound, new MovesModel(flaw, third));
+        }
+    }
+
     @Nested
     class Recovery {
         private static final Bounds ONE_FOUNDING = new Bounds(3, 1, 1, 1, 0, false);

@@ -145,18 +145,12 @@ public final class ArchivedMoves implements AutoCloseable {
                     .ifPresentOrElse(stored::add, () -> LOG.warn("ignoring {}, which is damaged", object.key()));
         }
         boolean anyIsNews =
-                stored.stream().flatMap(each -> each.moves().stream()).anyMatch(this::isNews);
+                stored.stream().flatMap(each -> each.moves().stream()).anyMatch(register.book()::isNews);
         List<Long> restores = anyIsNews ? askForRestores() : List.of();
         return stored.stream()
                 .filter(each -> !RaftMember.isLeft(each.restores(), /* other= */ restores))
                 .flatMap(each -> each.moves().stream())
                 .toList();
-    }
-
-    private boolean isNews(Move move) {
-        return register.book().moves().stream()
-                .filter(known -> known.seat().equals(move.seat()))
-                .allMatch(move::supersedes);
     }
 
     private List<Long> askForRestores() throws IOException {
@@ -198,7 +192,7 @@ public final class ArchivedMoves implements AutoCloseable {
         try {
             // In this order, or a restore in between could lend its id to the lost site's moves.
             List<Long> restores = askForRestores();
-            foundLeft = isLeft.get().get();
+            foundLeft = isLeft.get().get() || register.isLeftBy(restores);
             if (foundLeft) {
                 return false;
             }

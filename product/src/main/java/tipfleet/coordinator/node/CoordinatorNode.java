@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.DiskLogFile;
 import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.ReplacedException;
 import tipfleet.coordinator.raft.TaskThread;
@@ -126,11 +127,12 @@ public final class CoordinatorNode implements AutoCloseable {
         StatusPage.addTo(admin);
 
         resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
-        peers.start(member, settings.port(), resources);
+        MoveOrigin origin = new MoveOrigin(moves, member);
+        peers.start(member, origin, settings.port(), resources);
         host.start();
         fleetLoop.scheduleWithFixedDelay(Lifecycle.orCrash(links::announceMergers), 1, 1, TimeUnit.SECONDS);
-        archivedMoves.start(member::isLeft);
-        confirmOnceNeeded(logThread, archivedMoves);
+        archivedMoves.start(origin::isLeft);
+        confirmOnceNeeded(logThread, archivedMoves, origin);
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
         Thread.ofPlatform().daemon().name("rehearsal").start(LeaderWarmUp::run);
@@ -199,9 +201,10 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Usually the archive has confirmed the moves long before. */
-    private void confirmOnceNeeded(TaskThread thread, ArchivedMoves moves) {
-        if (!moves.confirmFor(member.status().role())) {
-            thread.schedule(() -> confirmOnceNeeded(thread, moves), LOOK_INTERVAL.toNanos());
+    private void confirmOnceNeeded(TaskThread thread, ArchivedMoves moves, MoveOrigin origin) {
+        MemberStatus.Role role = member.status().role();
+        if (origin.isInDoubt(role) || !moves.confirmFor(role)) {
+            thread.schedule(() -> confirmOnceNeeded(thread, moves, origin), LOOK_INTERVAL.toNanos());
         }
     }
 

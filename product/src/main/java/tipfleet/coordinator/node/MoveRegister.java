@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.Move;
@@ -18,6 +21,9 @@ import tipfleet.runtime.os.DurableFiles;
  * This node's address book, kept on disk. Moves spread by gossip and not through the log, because a node must be
  * replaceable while there is no quorum. An address decides only who is spoken to. Start numbers keep the
  * newcomer's predecessor out of every quorum.
+ *
+ * <p>The moves have an <em>origin</em>: the restores of the history that they came from. An old host that joins a restored fleet gets
+ * that fleet's log, and its moves still lead to the lost site.
  */
 final class MoveRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRegister.class);
@@ -27,6 +33,10 @@ final class MoveRegister {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
     private volatile boolean inherited;
+    private volatile boolean secondHand;
+
+    /** Null while the moves are as good as any log that the node may get. */
+    private volatile @Nullable List<Long> origin;
 
     MoveRegister(Path file, Seats seats) throws IOException {
         this.file = file;
@@ -46,6 +56,20 @@ final class MoveRegister {
         return inherited;
     }
 
+    Optional<List<Long>> origin() {
+        return Optional.ofNullable(origin);
+    }
+
+    void setOrigin(List<Long> restores) {
+        origin = restores;
+    }
+
+    /** Whether it has moves of a history that the last of those restores has given up. */
+    boolean isLeftBy(List<Long> restores) {
+        return !book.moves().isEmpty()
+                && origin().filter(own -> RaftMember.isLeft(own, /* other= */ restores)).isPresent();
+    }
+
     /** No restore has left the node, as far as it can find out. */
     void confirm() {
         confirmed.complete(true);
@@ -53,7 +77,7 @@ final class MoveRegister {
 
     /** None while they may be a lost site's, since replicas, feeds and gateways never give a move up. */
     List<Move> movesForFronts() {
-        return inherited && !confirmed.isDone() ? List.of() : book.movesWithEveryAddress();
+        return (inherited || secondHand) && !confirmed.isDone() ? List.of() : book.movesWithEveryAddress();
     }
 
     /** The listener runs on any thread. */
@@ -95,10 +119,21 @@ final class MoveRegister {
         return news;
     }
 
+    /** The same, from a peer whose moves have that origin. Of two origins the older counts. */
+    synchronized void learnFrom(List<Long> restores, List<Move> moves) {
+        if (moves.stream().anyMatch(book::isNews)) {
+            secondHand = true;
+            origin = origin().filter(own -> !RaftMember.isLeft(restores, /* other= */ own)).orElse(restores);
+            learn(moves);
+        }
+    }
+
     /** For a node that a restore has left, whose own moves are those of the lost site. */
     synchronized void replace(List<Move> moves) {
         boolean differs = book.replace(moves);
         inherited = false;
+        secondHand = false;
+        origin = null;
         if (differs) {
             changed();
         }

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Envelope;
 import tipfleet.coordinator.raft.Group;
-import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.PeerMessage;
 import tipfleet.coordinator.raft.RaftMember;
@@ -30,6 +28,7 @@ import tipfleet.runtime.net.LinkHandler;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.net.Service;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 
 /**
@@ -64,7 +63,7 @@ final class PeerLinks {
      *
      * @param numbers tell a process that was replaced so
      * @param seatIsAt where the dialler's seat is taken to be, if the dialler has not been found there
-     * @param hasLog the sender has a log, or moves that have outlasted one, so {@code restores} say whether it is left
+     * @param hasLog the sender has a log, or moves that came with one, so {@code restores} say whether those are left
      * @param successor the start number of the process that it has found in the dialler's stead, if that runs Raft, or else 0
      */
     record Greeting(
@@ -104,8 +103,8 @@ final class PeerLinks {
         this.book = register.book();
     }
 
-    void start(RaftMember member, int port, Resources resources) {
-        Incoming incoming = new Incoming(member);
+    void start(RaftMember member, MoveOrigin origin, int port, Resources resources) {
+        Incoming incoming = new Incoming(member, origin);
         resources.add(network.listen(loop, Ports.relay(port), List.of(SERVICE.handledBy(incoming))));
         SeatDialers dialers = resources.add(new SeatDialers(
                 book,
@@ -114,7 +113,7 @@ final class PeerLinks {
                         loop,
                         new Endpoint(node.host(), Ports.relay(node.port())),
                         SERVICE,
-                        new Outgoing(seat, node, member, network.advertised(port)))));
+                        new Outgoing(seat, node, member, origin, network.advertised(port)))));
         AtomicReference<Endpoint> ownAddress =
                 new AtomicReference<>(book.endpoint(self.group().self()));
         register.onChange(() -> {
@@ -128,6 +127,12 @@ final class PeerLinks {
             loop.execute(() -> outgoing.values().forEach(this::introduce));
         });
         dialers.refresh();
+        // An introduction is answered by a greeting, which has the moves that are to replace this node's.
+        var _ = loop.scheduleWithFixedDelay(
+                Lifecycle.orCrash(() -> origin.follow(() -> outgoing.values().forEach(this::introduce))),
+                0,
+                MoveOrigin.LOOK_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     /** Safe for any thread. */
@@ -150,10 +155,6 @@ final class PeerLinks {
                         .anyMatch(move -> move.seat().equals(self.group().self()));
     }
 
-    private boolean hasPast(RaftMember member) {
-        return member.status().end().isAfter(LogPosition.START) || register.hasInherited();
-    }
-
     private void introduce(Link<Up> link) {
         link.send(new Introduction(self.group(), self.process(), book.moves()));
     }
@@ -163,11 +164,14 @@ final class PeerLinks {
         private final Endpoint address;
         private final Endpoint ownAddress;
         private final RaftMember member;
+        private final MoveOrigin origin;
+        private boolean askingArchive;
 
-        /** The latest greeting, while the archive is asked for the fleet's restores. */
+        /** The open link's latest greeting, while the archive is asked for the fleet's restores. */
         private @Nullable Greeting unjudged;
 
-        Outgoing(String seat, Endpoint address, RaftMember member, Endpoint ownAddress) {
+        Outgoing(String seat, Endpoint address, RaftMember member, MoveOrigin origin, Endpoint ownAddress) {
+            this.origin = origin;
             this.ownAddress = ownAddress;
             this.address = address;
             this.seat = seat;
@@ -182,36 +186,43 @@ final class PeerLinks {
 
         @Override
         public void received(Link<Up> link, Greeting greeting) {
-
-            List<Long> own = member.restores();
-            boolean hasPast = hasPast(member);
-            boolean mayBeLeft = !hasPast || RaftMember.isLeft(own, /* other= */ greeting.restores());
-            if (unjudged != null) {
+            if (askingArchive) {
                 unjudged = greeting;
-            } else if (mayBeLeft && greeting.hasLog() && !greeting.moves().equals(book.moves())) {
+            } else if (greeting.hasLog()
+                    && origin.cannotJudge(greeting.restores())
+                    && !greeting.moves().equals(book.moves())) {
+                askingArchive = true;
                 unjudged = greeting;
                 var _ = member.fleetsRestores()
-                        .exceptionally(_ -> own)
-                        .completeOnTimeout(own, ARCHIVE_PATIENCE_SECONDS, TimeUnit.SECONDS)
-                        .thenAcceptAsync(
-                                fleets -> {
-                                    Greeting latest = Objects.requireNonNull(unjudged);
-                                    unjudged = null;
-                                    take(latest, fleets, hasPast && RaftMember.isLeft(own, fleets));
-                                },
-                                loop);
+                        .exceptionally(_ -> List.of())
+                        .completeOnTimeout(List.of(), ARCHIVE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                        .thenAcceptAsync(this::archiveAnswered, loop);
             } else {
-                take(greeting, own, false);
+                take(greeting, member.restores());
+            }
+        }
+
+        /** @param recorded none if it gave no answer */
+        private void archiveAnswered(List<Long> recorded) {
+            Greeting latest = unjudged;
+            askingArchive = false;
+            unjudged = null;
+            if (latest != null) {
+                List<Long> own = member.restores();
+                take(latest, RaftMember.isLeft(own, /* other= */ recorded) ? recorded : own);
             }
         }
 
         /** The moves of a host that a restore has left lead to the lost site, and either of the two may be that host. */
-        private void take(Greeting greeting, List<Long> fleetsRestores, boolean selfIsLeft) {
+        private void take(Greeting greeting, List<Long> fleetsRestores) {
             boolean left = RaftMember.isLeft(greeting.restores(), /* other= */ fleetsRestores);
-            if (selfIsLeft && !left) {
-                register.replace(greeting.moves());
-            } else if (!greeting.hasLog() || !left) {
+            origin.greeted(seat, greeting.restores());
+            if (!greeting.hasLog()) {
                 register.learn(greeting.moves());
+            } else if (!left && register.isLeftBy(fleetsRestores)) {
+                register.replace(greeting.moves());
+            } else if (!left) {
+                register.learnFrom(greeting.restores(), greeting.moves());
             }
             if (greeting.seatIsAt() != null) {
                 lookForOwnMove();
@@ -241,16 +252,19 @@ final class PeerLinks {
         public void closed(Link<Up> link) {
             if (outgoing.remove(seat, link)) {
                 ignoredBy.remove(seat);
+                unjudged = null;
             }
         }
     }
 
     private final class Incoming implements LinkHandler<Up, Greeting> {
         private final RaftMember member;
+        private final MoveOrigin origin;
         private final Map<Link<Greeting>, Introduction> peers = new HashMap<>();
         private final Map<String, Voter> voters = new HashMap<>();
 
-        Incoming(RaftMember member) {
+        Incoming(RaftMember member, MoveOrigin origin) {
+            this.origin = origin;
             this.member = member;
         }
 
@@ -348,8 +362,8 @@ final class PeerLinks {
                     book.moves(),
                     member.startNumbers(),
                     seatIsAt,
-                    hasPast(member),
-                    member.restores(),
+                    origin.isKnown(),
+                    origin.restores(),
                     seatIsAt == null ? 0 : voterOf(peer.group().self())));
         }
 

@@ -65,12 +65,16 @@ public final class AddressBook {
         return !moves().equals(before);
     }
 
+    public synchronized boolean isNews(Move move) {
+        Move known = moves.get(move.seat());
+        return seats().contains(move.seat()) && (known == null || move.supersedes(known));
+    }
+
     /** Takes in the moves that are news, and returns whether any was. */
     public synchronized boolean learn(Collection<Move> heard) {
         boolean changed = false;
         for (Move move : heard) {
-            Move known = moves.get(move.seat());
-            if (seats().contains(move.seat()) && (known == null || move.supersedes(known))) {
+            if (isNews(move)) {
                 moves.put(move.seat(), move);
                 changed = true;
             }

@@ -97,6 +97,18 @@ class MovesTest {
     }
 
     @Test
+    void anOldHostThatJoinsAFoundingStoresNoneOfTheLostSitesMoves() throws Exception {
+        register("node").learn(List.of(MOVE));
+        MoveRegister old = register("node");
+        old.setOrigin(List.of());
+
+        // The seed has given it the fleet's restore.
+        archived(old, 1L).upload(() -> CompletableFuture.completedFuture(false));
+
+        assertThat(archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))).isEmpty();
+    }
+
+    @Test
     void anOldHostDoesNotPutTheLostSitesMovesBack() throws Exception {
         MoveRegister known = register("node");
         known.learn(List.of(MOVE));

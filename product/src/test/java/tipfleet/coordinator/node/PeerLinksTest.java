@@ -11,8 +11,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,17 +50,17 @@ import tipfleet.storage.archive.StoredObject;
 import tipfleet.testing.KnownIssue;
 import tipfleet.testing.ReservedPort;
 
-/** Whose moves a node takes. The links are real, and the members only wait. */
+/** Whose moves a node takes. The links are real, and the members only wait unless a test starts them. */
 class PeerLinksTest {
     private static final Chain RESTORED = Chain.EMPTY.restoredBy(7);
 
-    private final EventLoopGroup loops = Transport.eventLoops("test", 1);
     private final Resources open = new Resources();
     private final Credentials credentials = Credentials.generate();
     private final Archive archive = Archives.over(new FakeObjectStore());
     private final Endpoint a = address();
     private final Endpoint b = address();
-    private final Seats seats = Seats.parse("a=" + a + ",b=" + b + ",c=" + address());
+    private final Endpoint c = address();
+    private final Seats seats = Seats.parse("a=" + a + ",b=" + b + ",c=" + c);
     private final Move bMoved = new Move("b", 1, address(), List.of(b));
     private final Move cMoved = new Move("c", 2, address(), List.of());
 
@@ -67,7 +70,6 @@ class PeerLinksTest {
     @AfterEach
     void stop() {
         open.close();
-        Transport.stop(loops);
     }
 
     @Test
@@ -168,6 +170,78 @@ class PeerLinksTest {
         KnownIssue.shows(() -> assertThat(empty.moves()).isEmpty());
     }
 
+    @Test
+    void butItPassesThemOnToNoRestoredNodeAndNoFront() throws IOException {
+        Node old = new Node("b", b, logOf(Chain.EMPTY), cMoved);
+        Node empty = new Node("a", a, SeededLog.empty());
+        empty.awaitGreetingOf(old);
+        old.stop();
+
+        Node restored = new Node("c", c, logOf(RESTORED));
+        restored.awaitGreetingOf(empty);
+
+        assertThat(restored.moves()).isEmpty();
+        assertThat(empty.register.movesForFronts()).isEmpty();
+    }
+
+    @Test
+    void anOldHostThatJoinsAFoundingWithoutTheArchiveSpreadsNoneOfTheLostSitesMovesAndForgetsThem() throws IOException {
+        recordTheRestore();
+        FakeObjectStore lost = new FakeObjectStore();
+        Archive unreachable = Archives.over(lost);
+        lost.setAway(true);
+        Node restored = new Node("a", a, logOf(RESTORED));
+        Node old = new Node("b", b, logOf(Chain.EMPTY), new ArchiveRecords(unreachable, Runnable::run), cMoved);
+        old.awaitGreetingOf(restored);
+        assertThat(old.origin.isInDoubt(MemberStatus.Role.FOUNDING)).isTrue();
+
+        start(restored, old);
+
+        eventually().until(() -> old.moves().equals(restored.moves()));
+        assertThat(restored.moves()).isEmpty();
+    }
+
+    @Test
+    void nodesWhoseLogsAreAllFromBeforeARestoreKeepTheirMovesThroughTheNext() throws IOException {
+        recordTheRestore();
+        Node first = new Node("a", a, logOf(Chain.EMPTY), cMoved);
+        Node second = new Node("b", b, logOf(Chain.EMPTY), cMoved);
+
+        first.member.restore();
+        start(first, second);
+
+        for (Node node : List.of(first, second)) {
+            eventually().until(() -> !node.origin.isLeft().join());
+            assertThat(node.moves()).containsExactly(cMoved);
+        }
+    }
+
+    @Test
+    void aGreetingIsDroppedIfItsLinkClosesWhileTheArchiveIsAsked() throws IOException {
+        Node greeter = new Node("b", b, logOf(Chain.EMPTY), cMoved);
+        CompletableFuture<Boolean> asked = new CompletableFuture<>();
+        Node empty = new Node("a", a, SeededLog.empty(), new ArchiveRecords(archive, _ -> {
+            greeter.stop();
+            asked.complete(true);
+        }));
+        eventually().until(asked::isDone);
+
+        eventually().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(20)).until(() -> empty.moves().isEmpty());
+    }
+
+    /** In a restored fleet, a higher start number alone stops no process. */
+    @Test
+    void aProcessWhoseHostNameLeadsToItsSuccessorStopsForGood() throws IOException {
+        Node replaced = new Node("a", a, logOf(RESTORED));
+        start(replaced, new Node("b", b, logOf(RESTORED)), new Node("c", c, logOf(RESTORED)));
+        replaced.stop();
+        start(new Node("a", a, SeededLog.empty()));
+
+        replaced.listenAt(address());
+
+        eventually().until(() -> replaced.events.contains("replaced"));
+    }
+
     /** It would greet the restored nodes as a newcomer, and they would believe it. */
     @Test
     void anEmptyNodeOfARestoredFleetTakesNoMovesFromAnOldHostThatItDials() throws IOException {
@@ -202,6 +276,11 @@ class PeerLinksTest {
         List<StoredObject> kept = archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5));
         assertThat(kept).hasSize(1);
         assertThat(unmoved.moves()).containsExactly(bMoved);
+    }
+
+    private static void start(Node... nodes) {
+        Stream.of(nodes).forEach(node -> node.member.start());
+        eventually().until(() -> Stream.of(nodes).allMatch(node -> node.member.status().role().votes()));
     }
 
     private void recordTheRestore() {
@@ -241,8 +320,18 @@ class PeerLinksTest {
         final ArchivedMoves archived;
         final PeerLinks links;
         final RaftMember member;
+        final MoveOrigin origin;
+        final Set<String> events = ConcurrentHashMap.newKeySet();
+        private final Resources sockets = new Resources();
 
         Node(String seat, Endpoint address, LogFile log, Move... known) throws IOException {
+            this(seat, address, log, new ArchiveRecords(archive, Runnable::run), known);
+        }
+
+        Node(String seat, Endpoint address, LogFile log, ArchiveRecords records, Move... known) throws IOException {
+            EventLoopGroup loops = Transport.eventLoops("test", 1);
+            open.add(() -> Transport.stop(loops));
+            open.add(sockets);
             Group group = new Group(seat, List.copyOf(seats.endpoints().keySet()));
             register = new MoveRegister(folder.resolve(seat), seats);
             register.learn(List.of(known));
@@ -252,20 +341,33 @@ class PeerLinksTest {
             ExecutorThread thread = new ExecutorThread(loops.next());
             RaftMember.Host host = new RaftMember.Host(
                     log,
-                    new ArchiveRecords(archive, Runnable::run),
+                    records,
                     thread,
                     thread,
-                    (_, _) -> {},
-                    new Random(1),
+                    links::send,
+                    new Random(),
                     InstantSource.system(),
                     links::holdsMovedSeat,
                     register.book()::addresses);
-            Replication.Listener deaf = (Replication.Listener) Proxy.newProxyInstance(
+            Replication.Listener listener = (Replication.Listener) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {Replication.Listener.class},
-                    (_, method, _) -> method.getName().equals("reach") ? new Reach(0, false) : null);
-            member = new Replication(group, host, deaf).member();
-            links.start(member, address.port(), open);
+                    (_, method, _) -> {
+                        events.add(method.getName());
+                        return method.getName().equals("reach") ? new Reach(0, false) : null;
+                    });
+            member = new Replication(group, host, listener).member();
+            origin = new MoveOrigin(register, member);
+            listenAt(address);
+        }
+
+        void listenAt(Endpoint address) {
+            links.start(member, origin, address.port(), sockets);
+        }
+
+        /** Closes its port and its links. */
+        void stop() {
+            sockets.close();
         }
 
         private CompletableFuture<List<Long>> fleetsRestores() {
