@@ -35,8 +35,9 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--clone",
-            description = "Make a second fleet from a backup on which no fleet has run, as in a rehearsal. The first goes on, and"
-                    + " takes no block from this one's folders.")
+            description =
+                    "Make a second fleet from a backup on which no fleet has run, as in a rehearsal. The first goes on, and"
+                            + " takes no block from this one's folders.")
     private boolean clone;
 
     @Override

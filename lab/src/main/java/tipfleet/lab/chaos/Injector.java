@@ -90,9 +90,7 @@ final class Injector {
                 LOG.info(
                         "{}",
                         Tools.tipfleet(
-                                "restore",
-                                "--dir",
-                                testbed.fleet().settings().directory()));
+                                "restore", "--dir", testbed.fleet().settings().directory()));
                 return;
             } catch (IOException e) {
                 if (System.nanoTime() - deadline > 0) {

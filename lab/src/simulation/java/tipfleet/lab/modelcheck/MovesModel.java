@@ -40,7 +40,11 @@ record MovesModel(Flaw flaw, List<Node> nodes) implements StateExplorer.State<Mo
         }
 
         int bits() {
-            return log.ordinal() << 5 | origin.ordinal() << 3 | (hasLostMove ? 4 : 0) | (warned ? 2 : 0) | (tells ? 1 : 0);
+            return log.ordinal() << 5
+                    | origin.ordinal() << 3
+                    | (hasLostMove ? 4 : 0)
+                    | (warned ? 2 : 0)
+                    | (tells ? 1 : 0);
         }
     }
 
@@ -59,7 +63,8 @@ record MovesModel(Flaw flaw, List<Node> nodes) implements StateExplorer.State<Mo
                     next.accept(step, with(n, greeted(own, nodes.get(peer), own.log() == History.RESTORED)));
                 }
             }
-            History origin = own.origin() == History.LOST && flaw != Flaw.ORIGIN_FOLLOWS_LOG ? History.LOST : History.RESTORED;
+            History origin =
+                    own.origin() == History.LOST && flaw != Flaw.ORIGIN_FOLLOWS_LOG ? History.LOST : History.RESTORED;
             next.accept(
                     "node " + n + " joins the restored fleet",
                     with(n, new Node(History.RESTORED, origin, own.hasLostMove(), own.warned(), own.tells())));
@@ -79,7 +84,8 @@ record MovesModel(Flaw flaw, List<Node> nodes) implements StateExplorer.State<Mo
         }
         boolean learns = peer.hasLostMove() && !(knowsOfRestore && peer.origin() == History.LOST);
         boolean names = learns && peer.origin() == History.LOST && flaw != Flaw.SECOND_HAND_UNNAMED;
-        return new Node(own.log(), names ? History.LOST : own.origin(), own.hasLostMove() || learns, warned, own.tells());
+        return new Node(
+                own.log(), names ? History.LOST : own.origin(), own.hasLostMove() || learns, warned, own.tells());
     }
 
     private MovesModel with(int n, Node changed) {

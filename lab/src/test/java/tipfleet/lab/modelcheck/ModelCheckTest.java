@@ -148,7 +148,8 @@ class ModelCheckTest {
     @EnumSource
     void anOldHostWithTheLostSitesMoves(MovesModel.Flaw flaw) {
         boolean sound = flaw == MovesModel.Flaw.NONE;
-        for (MovesModel.History third : sound ? List.of(MovesModel.History.values()) : List.of(MovesModel.History.NONE)) {
+        for (MovesModel.History third :
+                sound ? List.of(MovesModel.History.values()) : List.of(MovesModel.History.NONE)) {
             check("moves, " + third + ", " + flaw, sound, new MovesModel(flaw, third));
         }
     }

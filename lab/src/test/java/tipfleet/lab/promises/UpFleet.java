@@ -286,7 +286,8 @@ final class UpFleet implements AutoCloseable {
         restoreFromTheArchive(_ -> {}, options);
     }
 
-    void restoreFromTheArchive(Consumer<ProcessBuilder> adjust, String... options) throws IOException, InterruptedException {
+    void restoreFromTheArchive(Consumer<ProcessBuilder> adjust, String... options)
+            throws IOException, InterruptedException {
         for (String node : ids()) {
             if (Files.exists(data(node))) {
                 wipe(node);

@@ -122,7 +122,8 @@ public final class CoordinatorNode implements AutoCloseable {
                         api,
                         new PermitCheck(archive),
                         new PastCheck(archive),
-                        new RestoreCheck(archive, moves.book(), () -> member.members().keySet()))
+                        new RestoreCheck(
+                                archive, moves.book(), () -> member.members().keySet()))
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics), network.fleet());
         StatusPage.addTo(admin);
 

@@ -67,7 +67,8 @@ final class MoveRegister {
     /** Whether it has moves of a history that the last of those restores has given up. */
     boolean isLeftBy(List<Long> restores) {
         return !book.moves().isEmpty()
-                && origin().filter(own -> RaftMember.isLeft(own, /* other= */ restores)).isPresent();
+                && origin().filter(own -> RaftMember.isLeft(own, /* other= */ restores))
+                        .isPresent();
     }
 
     /** No restore has left the node, as far as it can find out. */
@@ -123,7 +124,8 @@ final class MoveRegister {
     synchronized void learnFrom(List<Long> restores, List<Move> moves) {
         if (moves.stream().anyMatch(book::isNews)) {
             secondHand = true;
-            origin = origin().filter(own -> !RaftMember.isLeft(restores, /* other= */ own)).orElse(restores);
+            origin = origin().filter(own -> !RaftMember.isLeft(restores, /* other= */ own))
+                    .orElse(restores);
             learn(moves);
         }
     }

@@ -48,10 +48,13 @@ final class RestoreCheck {
         if (recorded == null) {
             throw mayBeAlive("addresses that the archive does not name, since its record is from before 0.7.0");
         }
-        for (int look = 0; !unaccounted(Map.of()).isEmpty() && look < LOOKS_FOR_PEERS; look++) {
-            Thread.sleep(LOOK_INTERVAL);
-        }
         List<String> survivors = unaccounted(recorded);
+        for (int look = 0;
+                survivors.stream().anyMatch(book.addresses()::containsValue) && look < LOOKS_FOR_PEERS;
+                look++) {
+            Thread.sleep(LOOK_INTERVAL);
+            survivors = unaccounted(recorded);
+        }
         if (!survivors.isEmpty()) {
             throw mayBeAlive(String.join(", ", survivors));
         }
@@ -106,7 +109,7 @@ final class RestoreCheck {
                 409,
                 "nodes_may_be_alive",
                 "coordinator nodes may be alive at " + where
-                        + ", and would go on giving older answers. If they are dead and will stay so, use --force."
+                        + ", and would go on giving older answers. If they are only starting, run this again. If they are dead and will stay so, use --force."
                         + " If this is a clone with its own copy of the archive, use --clone");
     }
 }

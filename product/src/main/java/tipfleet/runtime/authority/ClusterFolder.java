@@ -209,8 +209,14 @@ public final class ClusterFolder {
         // The secret stays a bearer token only while all who know it may do everything anyway.
         if (holders().stream().anyMatch(holder -> holder.role() != CredentialRole.ANY)
                 || Files.exists(folder.resolve(CredentialFiles.TOKENS))) {
-            write(folder, CredentialFiles.TOKEN_SERIALS, lines(tokens, owner -> owner.serials().getFirst()));
-            write(folder, CredentialFiles.TOKENS, lines(tokens, owner -> owner.holder().role()));
+            write(
+                    folder,
+                    CredentialFiles.TOKEN_SERIALS,
+                    lines(tokens, owner -> owner.serials().getFirst()));
+            write(
+                    folder,
+                    CredentialFiles.TOKENS,
+                    lines(tokens, owner -> owner.holder().role()));
         }
         write(
                 folder,

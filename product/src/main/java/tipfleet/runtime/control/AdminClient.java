@@ -118,7 +118,9 @@ public final class AdminClient {
                 throw e;
             } else if (word != RestoreWord.THEY_ARE_DEAD) {
                 throw new IOException(
-                        node.getAuthority() + " runs 0.7.0 or earlier, which restores only with --force, and makes no clone", e);
+                        node.getAuthority()
+                                + " runs 0.7.0 or earlier, which restores only with --force, and makes no clone",
+                        e);
             }
             return api.post(node.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT);
         }

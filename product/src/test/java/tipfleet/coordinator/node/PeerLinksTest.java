@@ -226,7 +226,10 @@ class PeerLinksTest {
         }));
         eventually().until(asked::isDone);
 
-        eventually().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(20)).until(() -> empty.moves().isEmpty());
+        eventually()
+                .during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(20))
+                .until(() -> empty.moves().isEmpty());
     }
 
     /** In a restored fleet, a higher start number alone stops no process. */
@@ -280,7 +283,9 @@ class PeerLinksTest {
 
     private static void start(Node... nodes) {
         Stream.of(nodes).forEach(node -> node.member.start());
-        eventually().until(() -> Stream.of(nodes).allMatch(node -> node.member.status().role().votes()));
+        eventually()
+                .until(() -> Stream.of(nodes)
+                        .allMatch(node -> node.member.status().role().votes()));
     }
 
     private void recordTheRestore() {
@@ -350,9 +355,7 @@ class PeerLinksTest {
                     links::holdsMovedSeat,
                     register.book()::addresses);
             Replication.Listener listener = (Replication.Listener) Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {Replication.Listener.class},
-                    (_, method, _) -> {
+                    getClass().getClassLoader(), new Class<?>[] {Replication.Listener.class}, (_, method, _) -> {
                         events.add(method.getName());
                         return method.getName().equals("reach") ? new Reach(0, false) : null;
                     });

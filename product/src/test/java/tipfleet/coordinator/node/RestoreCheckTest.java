@@ -74,7 +74,9 @@ class RestoreCheckTest {
         record(1, book.addresses());
         assertThatThrownBy(besideAll::requireUnusedBackup).hasMessageContaining("tipfleet backup");
 
-        byte[] newest = ArchiveRecords.newestStored(archive, LogPosition.START).content().array();
+        byte[] newest = ArchiveRecords.newestStored(archive, LogPosition.START)
+                .content()
+                .array();
         archive.put(ArchiveKeys.SPARE_RECORD, newest, Duration.ofSeconds(5));
         assertThatNoException().isThrownBy(besideAll::requireUnusedBackup);
 
@@ -85,7 +87,9 @@ class RestoreCheckTest {
     private void record(int generation, Map<String, String> addresses) {
         new ArchiveRecords(archive, Runnable::run)
                 .writeRecord(new Checkpoint(
-                        new LogPosition(generation, 1, 1), StateEncoding.encode(ReplicatedState.Snapshot.EMPTY), addresses))
+                        new LogPosition(generation, 1, 1),
+                        StateEncoding.encode(ReplicatedState.Snapshot.EMPTY),
+                        addresses))
                 .join();
     }
 }

@@ -25,9 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import tipfleet.runtime.net.CredentialFiles;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -35,9 +32,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.CredentialFiles;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Resources;
@@ -191,7 +191,9 @@ class ClusterFolderTest {
         Path running = copy(SERVER);
         if (byTheLastRelease) {
             List<String> lines = new ArrayList<>(Files.readAllLines(running.resolve("revoked")));
-            assertThat(lines.remove(CredentialFiles.tokenDigest(Files.readString(revoked.resolve("token")).strip()))).isTrue();
+            assertThat(lines.remove(CredentialFiles.tokenDigest(
+                            Files.readString(revoked.resolve("token")).strip())))
+                    .isTrue();
             Files.write(running.resolve("revoked"), lines);
         }
         Path data = folder.resolve("data");
