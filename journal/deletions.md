@@ -50,9 +50,9 @@ No node deletes a file under `blocks/`.
 ## What has no proof, and why it stays
 
 - **A collector that pauses across a rewind.** It checks that it is current, and then deletes a run. If the ledger has meanwhile come back to the very same entries, a new run may have that name.
-  A longer grace or a second check only moves the gap. So rule 3 applies: replicas keep listing the runs, and [cuts even headers again](bugs/archive/missing-runs-and-parity-stay-missing.md). Queries are refused until then.
+  A longer grace or a second check only moves the gap. So rule 3 applies: replicas keep listing the runs, and [cuts even headers again](bugs/archive/missing-runs-and-parity-stay-missing.md). Queries that need the archive's copy are refused until then: 30 s after one meets it, or when the run's turn comes.
 - **A collector that has just started** takes its first grace from the catalogs' dates. Wrong dates can shorten only the grace, which is for readers that have not heard of a merge. They find the run missing, and read the newest catalog.
-- **A paused writer of a page** can overwrite a later generation's. That page then counts as absent. Two replicas keep supplying the pages of unsealed entries, and the runs have the sealed ones.
+- **A paused writer of a page** can overwrite a later generation's. That page then counts as absent. After a rewind it has [a second copy](bugs/archive/late-page-after-a-rewind.md), but not after a restore. Two replicas keep supplying the pages of unsealed entries, and the runs have the sealed ones.
 - **Eviction while the archive is away.** A backup may be taking its place just then. Waiting would stop the tip in every outage, so a put-back can lose what was evicted meanwhile.
 - **A replica that follows a rewind late** deletes the given-up blocks on the feed's old word, though the archive may have been put back since.
 - **A part that a rewind has truncated** is cut again only up to the fork, under its old name. Only a restore of that same archive to a record from before the rewind could want the rest.

@@ -60,3 +60,12 @@ None of these was built.
 - That the default budget could follow the volume both ways. The smallest budget limits staged blocks for the whole fleet, so one full volume would have refused them all. It now only grows, and the capacity follows the volume.
 - That a disk of one block is enough to seal. Parity needs the largest block's size, and a header.
 - That `HistorySimulation` had found a run which the change left uncollected. It was a merge that the fleet gave up when it shrank. No catalog names such a run, so only [the sweep](real-stores.md) deletes it.
+
+## The two stops that remain
+
+| Stop | Why it stays |
+| --- | --- |
+| One part or parity file is larger than the budget | It is written to the disk before it is uploaded, since the store checks an upload against a checksum that is sent first. Anywhere else on the machine would break the budget, which is a promise. A part is planned at 16 MiB, or a multiple for a base of hashes, and outgrows that only by one key's entries; parity has the size of the largest block. Any replica with a larger disk seals it for all. |
+| The window passes 16 GB on a disk that cannot hold it | An offloaded block's index stays in memory, so without a bound the process would die, and lose its place. The window grows that far only while nobody seals. |
+
+Building a part twice, once for its checksum and once into the upload, would end the first. It was not built: every store would need a streamed upload, and a replica could still not keep or merge that part.

@@ -8,6 +8,7 @@ Found by a model that tested [the new backup](backup-copy-lacks-its-tip.md).
 
 **Fix.** It fails before it commits if a `BLOCKS` run is not whole and would hide runs that the copy has. Other kinds can be cut again from the blocks.
 
-**Cost.** No backup is renewed until the fleet has mended that part.
+**Cost.** No backup is renewed until the fleet has mended that part. That could take the scrub's 30 days, so a backup now names each part that it cannot copy in the [report](../history/late-catalog-hides-put-back.md)
+that every replica reads. The repair then begins within a minute. A backup with read-only keys cannot report.
 
-**Test.** `BackupCommandIT.aDamagedMergeOfHeadersDoesNotHideTheCopysSoundRuns`.
+**Test.** `BackupCommandIT.aDamagedMergeOfHeadersDoesNotHideTheCopysSoundRuns`, `RepeatedBackupTest.aDamagedPartIsReportedToTheFleet` and `ArchiveUpkeepTest.aPartThatABackupReportsAsDamagedIsMendedWithinAMinute`.

@@ -1,6 +1,6 @@
 # A repeat missed damage in small objects, and frequent backups could starve the collector
 
-Suspected by a model that read the code, and shown by unit tests.
+Suspected by a model that read the code. Neither was seen to happen: the tests came with the fixes, and were not run without them.
 
 | Cause | Fix | Cost | Test |
 | --- | --- | --- | --- |

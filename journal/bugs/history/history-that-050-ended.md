@@ -32,18 +32,20 @@ records of a catalog that has neither a hash nor a stamp that proves it, and pas
 That alone would not do. Release 0.5.0 names a run for its last hash, so both histories' parts have the same names, and each passes its own checks. The repair would find every part in place, and publish the right hash over the wrong runs. So before
 a catalog with a hash follows such catalogs, the publisher compares their block records with its own, and deletes the runs that differ (`ForeignRuns`). The usual repair then supplies them.
 
-**What stays.** No catalog has a part's checksum. A running replica that reads or downloads a part between the swap and the repair cannot tell. Nor is anything noticed if the backup is copied over the archive, leaving the fleet's newer
-catalogs, or if only runs that the backup had not yet sealed differ. To end that, the upgrade would have to cut all history again under names that cover its content, which reads 1.3 TB for each day of it.
+**Until that repair**, a running replica could read or download such a part. No catalog has a part's checksum, so `TwinRuns` looks for something that the backup cannot have. A read of a run that 0.5.0 may have named counts only if a
+catalog with a log hash was listed before it, and is still there after it. Otherwise it is refused.
+A first version refused as if the object were unreadable. The scrub then overwrote the block records, which were the evidence, and the other foreign runs stayed; an older test caught it.
 
-**So it is a stated limit, with an upgrade step.** It takes four things: a restore by 0.5.0, the same hashes posted again with other content, a backup kept from before that restore, and an operator who puts it in the place of the live archive.
-The promises cover an archive that is slow or away, and folders that go back. They do not cover one whose objects are exchanged for others that pass every check, which is a store that lies. Three remedies were weighed:
+That adds a look-up to each such read of the archive, and so about doubles its time, until merges have replaced those runs. Fleets that a later release created pay nothing, unless they had over 64 foundings before level 2.
+A replica that starts between the chain's log hash and the first catalog with one refuses those reads until that catalog is there.
+
+**What stays.** Nothing is noticed if the backup is copied over the archive, leaving the fleet's newer catalogs, or takes its place before the upgrade has ended, or if only runs that the backup had not yet sealed differ.
 
 | Remedy | Why not |
 | --- | --- |
-| After each read of such a run, look for an object that only the live archive has | It doubles the reads of old history, and a backup that is copied over the archive leaves that object in place. |
 | A checksum of each part in the catalog | The upgrade can only take it from the archive, so a swap before or during the upgrade is recorded as true. A year has over three million parts, and every replica holds the catalog. |
 | Cutting all history again | It is sound once it has ended, but every fleet would read all its blocks twice, and the case stays open until then. |
 
-None closes the case, and deleting those backups does. The changelog's upgrade steps say so. Any backup from after the fleet's last restore by 0.5.0 is safe.
+Neither closes the case, and deleting those backups does. The changelog's upgrade steps say so. Any backup from after the fleet's last restore by 0.5.0 is safe.
 
 **Tests.** The cases of `PutBackTest` that name release 0.5.0, and `DroppedBlockTest.aPeerConfirmsOnlyItsOwnFinalBlocksAndOneThatServesMustAnswer`.

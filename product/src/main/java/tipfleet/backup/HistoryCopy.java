@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Registered;
@@ -44,6 +45,7 @@ import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parity.ArchivedParity;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalPart;
+import tipfleet.storage.repair.MissingReport;
 import tipfleet.storage.repair.RunSweep;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
@@ -230,22 +232,36 @@ public final class HistoryCopy {
         for (String folder : ArchivedRuns.folders(run)) {
             held.addAll(copier.mirror(folder, check).keySet());
         }
-        boolean whole = true;
+        List<Part> lacking = new ArrayList<>();
         for (Part part : run.parts().toList()) {
             String key = ArchivedRuns.key(part);
             if (run.kind().equals(Indexes.BLOCKS) ? !accountForBlocks(part, check) : !held.contains(key)) {
-                whole = false;
+                lacking.add(part);
                 lose(key, key);
             } else if (!part.canRebuild() && !held.contains(ArchivedRuns.spareKey(part))) {
                 copier.transferAs(ArchivedRuns.spareKey(part), key, check);
             }
         }
-        if (whole) {
+        if (lacking.isEmpty()) {
             wholeRuns.add(run);
-        } else if (run.kind().equals(Indexes.BLOCKS) && isNewToARestorableCopy(run)) {
+            return;
+        }
+        tellTheFleet(lacking);
+        if (run.kind().equals(Indexes.BLOCKS) && isNewToARestorableCopy(run)) {
             // The new catalog would hide the sound runs that the copy has of those headers.
             throw new IOException("the archive's " + run
                     + " is damaged, so the copy keeps its runs, and still restores to what it did before");
+        }
+    }
+
+    /** The scrub may take 30 days to reach those parts, and every backup would fail until then. */
+    private void tellTheFleet(List<Part> lacking) {
+        try {
+            if (chain.level() >= FeatureLevel.TWO) {
+                MissingReport.read(source).withDamaged(lacking).write(source);
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot ask the fleet to mend {}: {}", lacking.getFirst(), e.getMessage());
         }
     }
 

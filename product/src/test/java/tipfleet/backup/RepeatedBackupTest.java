@@ -45,8 +45,11 @@ import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogPages;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.repair.MissingReport;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.store.BlockExport;
 
 /** Backups onto a good copy that are killed, overlap, or find it damaged. */
@@ -93,6 +96,41 @@ class RepeatedBackupTest extends BackedUpFleet {
             assertThat(backUp(source, place).losses()).isZero();
             assertRestoresToOneOf(Map.of(chain, logs.get(chain)), place);
         }
+    }
+
+    @Test
+    void aLatePageOfTheBranchThatWasGivenUpLeavesNoGap() throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.TWO));
+        serveBeyondTheChainsMemory();
+        serveBeyondTheChainsMemory();
+        Chain givenUp = chain;
+        List<Settled> late = log(source, givenUp);
+        finishRewind(beginRewind(2));
+        List<Settled> expected = log(source, chain);
+
+        new LogPages(source, givenUp).write(late);
+
+        assertThat(log(source, chain)).isEqualTo(expected);
+    }
+
+    @Test
+    void aDamagedPartIsReportedToTheFleet() throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.TWO));
+        serve(24);
+        record();
+        Part part = new ArchivedCatalogs(source, chain)
+                .read()
+                .runs(Indexes.BLOCKS)
+                .getFirst()
+                .run()
+                .partOf(0);
+        source.flipBit(ArchivedRuns.key(part));
+        source.flipBit(ArchivedRuns.spareKey(part));
+
+        assertThat(backUp(source).losses()).isPositive();
+
+        assertThat(MissingReport.read(source).damagedParts(new ArchivedCatalogs(source, chain).read()))
+                .containsExactly(part);
     }
 
     @Test

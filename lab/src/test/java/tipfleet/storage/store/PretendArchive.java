@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Checksum;
+import tipfleet.storage.archive.ForwardingStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.run.SortedRun;
@@ -20,50 +20,24 @@ import tipfleet.storage.run.SortedRun;
  * Lets one store be timed as one of many. It acts as if the other owners had uploaded their parts, and keeps only
  * those that sealing reads back. Everything else goes to a real archive.
  */
-final class PretendArchive implements ObjectStore {
-    private final ObjectStore real;
+final class PretendArchive extends ForwardingStore {
     private final Map<String, Long> sizes = new ConcurrentHashMap<>();
 
     PretendArchive(ObjectStore real) {
-        this.real = real;
-    }
-
-    @Override
-    public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        real.put(key, content, timeout);
+        super(real);
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
         if (!isPretended(key)) {
-            real.put(key, file, checksum, timeout);
+            store.put(key, file, checksum, timeout);
         }
         sizes.put(key.substring(0, key.lastIndexOf('/') + 1), checksum.sizeBytes());
     }
 
     @Override
-    public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        real.putIfAbsent(key, content, timeout);
-    }
-
-    @Override
-    public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
-        return real.get(key, timeout);
-    }
-
-    @Override
-    public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
-        return real.get(key, offset, length, timeout);
-    }
-
-    @Override
-    public boolean download(String key, Path target, Duration timeout) throws IOException {
-        return real.download(key, target, timeout);
-    }
-
-    @Override
     public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
-        return isPretended(key) ? Optional.of(new StoredObject(key, 0, Instant.EPOCH)) : real.stat(key, timeout);
+        return isPretended(key) ? Optional.of(new StoredObject(key, 0, Instant.EPOCH)) : store.stat(key, timeout);
     }
 
     @Override
@@ -72,7 +46,7 @@ final class PretendArchive implements ObjectStore {
         String[] names = prefix.split("/", -1);
         SortedRun run = names.length > 2 ? SortedRun.parse(names[2]) : null;
         if (run == null) {
-            return real.list(prefix, afterKey, limit, timeout);
+            return store.list(prefix, afterKey, limit, timeout);
         }
         return run.parts()
                 .map(part -> prefix + HexFormat.of().toHexDigits(part.index()))
@@ -80,11 +54,6 @@ final class PretendArchive implements ObjectStore {
                 .limit(limit)
                 .map(key -> new StoredObject(key, sizes.getOrDefault(prefix, 10_000_000L), Instant.EPOCH))
                 .toList();
-    }
-
-    @Override
-    public void delete(String key, Duration timeout) throws ArchiveAwayException {
-        real.delete(key, timeout);
     }
 
     @Override

@@ -123,7 +123,7 @@ final class FolderGuard {
 
     /** The hash of the sealed entries shows what no lineage does. It can be compared once the chain remembers all later entries. */
     private boolean isHashRefuted(Chain granted) {
-        LogHash own = isHashConfirmed ? null : store.sealedLogHash();
+        LogHash own = isHashConfirmed ? null : store.sealedCatalog().logHash();
         LogHash fleets = own == null ? null : LogHash.of(granted, own.count());
         isHashConfirmed |= fleets != null && fleets.equals(own);
         return fleets != null && !isHashConfirmed;

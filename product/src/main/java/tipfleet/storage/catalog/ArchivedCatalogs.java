@@ -65,6 +65,7 @@ public final class ArchivedCatalogs {
     private volatile Catalog newest;
     private volatile Map<String, Catalog> lastRead = Map.of();
     private volatile boolean hasLooked;
+    private volatile boolean isBeingUpgraded;
     private volatile @Nullable Shortfall shortfall;
     private volatile @Nullable Shortfall owed;
     private volatile @Nullable Long askedNanos;
@@ -222,6 +223,21 @@ public final class ArchivedCatalogs {
         return standing.chain().logHash() != null && shortfall == null && hashedCount(lastRead.values()) == 0;
     }
 
+    /** Whether it has seen the chain without a log hash, and no catalog with one since. */
+    boolean isBeingUpgraded() {
+        return isBeingUpgraded;
+    }
+
+    /** The best catalog of the last listing that was published with a log hash, if there is one. */
+    @Nullable
+    String vettedKey() {
+        return lastRead.entrySet().stream()
+                .filter(each -> each.getValue().logHash() != null)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Ends a shortfall that has been made good. */
     public void publishAgain(Shortfall mended) throws IOException {
         standing.requireRightToPublish();
@@ -373,6 +389,8 @@ public final class ArchivedCatalogs {
             return compare(alreadyRead, wanted, timeout);
         }
         lastRead = sound;
+        Chain chain = standing.chain();
+        isBeingUpgraded = (chain.version() != 0 && chain.logHash() == null) || (isBeingUpgraded && vettedKey() == null);
         List<String> counted = listed.stream()
                 .map(StoredObject::key)
                 .filter(key -> !standing.isAhead(stamp(key)))

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.Rewound;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.runtime.os.Parallel;
@@ -78,7 +80,7 @@ public final class LogPages {
         Optional<byte[]> content = ReadBack.attempt(archive, usual, TIMEOUT);
         Page found = content.map(LogPages::decode).orElse(null);
         if (found == null ? content.isPresent() : !found.stamp().isOf(chain)) {
-            put(page, "-g%08x%s".formatted(stamp(page).generation(), suffix));
+            put(page, generationSuffix(page) + suffix);
             return Optional.of(usual);
         } else if (found == null || !found.entries().equals(page)) {
             put(page, suffix);
@@ -123,7 +125,20 @@ public final class LogPages {
     }
 
     private boolean put(List<Settled> page) throws IOException {
+        if (chain.level() >= FeatureLevel.TWO && chain.rewinds().stream().anyMatch(cut -> replaces(page, cut))) {
+            put(page, generationSuffix(page));
+        }
         return put(page, "");
+    }
+
+    /** Whether the branch that was given up may have had a page with that key. A late write of that one must not take the only copy. */
+    private static boolean replaces(List<Settled> page, Rewound cut) {
+        return page.getLast().sequence() > cut.base().sequence()
+                && page.getFirst().sequence() < cut.abandonedEnd();
+    }
+
+    private String generationSuffix(List<Settled> page) {
+        return "-g%08x".formatted(stamp(page).generation());
     }
 
     private boolean put(List<Settled> page, String suffix) throws IOException {

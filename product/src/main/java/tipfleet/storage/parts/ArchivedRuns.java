@@ -67,9 +67,27 @@ public final class ArchivedRuns {
         }
     }
 
+    /** One request for a part's bytes. */
+    public interface Read<T> {
+        T run() throws IOException;
+    }
+
+    /** Makes a read, and throws if its bytes may be of another history than the fleet's. */
+    public interface Voucher {
+        Voucher TRUSTING = new Voucher() {
+            @Override
+            public <T> T vouchedFor(SortedRun run, Duration timeout, Read<T> read) throws IOException {
+                return read.run();
+            }
+        };
+
+        <T> T vouchedFor(SortedRun run, Duration timeout, Read<T> read) throws IOException;
+    }
+
     private record Range(long position, int length) {}
 
     private final ObjectStore archive;
+    private final Voucher voucher;
     private final LongAdder reads;
     private final ArchiveTurns readTurns;
     private final ChunkCache chunks = new ChunkCache(CHUNK_CACHE_BYTES);
@@ -81,6 +99,11 @@ public final class ArchivedRuns {
 
     /** Each ranged read is added to {@code reads}, and those of searches wait for {@code readTurns}. */
     public ArchivedRuns(ObjectStore archive, LongAdder reads, ArchiveTurns readTurns) {
+        this(archive, reads, readTurns, Voucher.TRUSTING);
+    }
+
+    public ArchivedRuns(ObjectStore archive, LongAdder reads, ArchiveTurns readTurns, Voucher voucher) {
+        this.voucher = voucher;
         this.readTurns = readTurns;
         this.archive = archive;
         this.reads = reads;
@@ -188,7 +211,10 @@ public final class ArchivedRuns {
                 archive.stat(key(part), TIMEOUT).orElseThrow(() -> lacks(part)).sizeBytes();
         meter.growTo(size);
         try {
-            if (!archive.download(key(part), target, Deadline.forTransfer(size, TIMEOUT))) {
+            if (!voucher.vouchedFor(
+                    part.run(),
+                    TIMEOUT,
+                    () -> archive.download(key(part), target, Deadline.forTransfer(size, TIMEOUT)))) {
                 throw lacks(part);
             }
             new LocalPart(part, target, size).verify(shards);
@@ -237,7 +263,8 @@ public final class ArchivedRuns {
             reading.with(PartReader.open(
                     part,
                     shards,
-                    new ChunkedBytes((position, length) -> archive.get(spareKey(part), position, length, TIMEOUT)
+                    new ChunkedBytes((position, length) -> voucher.vouchedFor(
+                                    part.run(), TIMEOUT, () -> archive.get(spareKey(part), position, length, TIMEOUT))
                             .orElseThrow(() -> e))));
         }
     }
@@ -271,7 +298,8 @@ public final class ArchivedRuns {
     private byte[] read(Part part, long position, int length, Duration timeout) throws IOException {
         reads.increment();
         try {
-            return archive.get(key(part), position, length, timeout).orElseThrow(() -> lacks(part));
+            return voucher.vouchedFor(part.run(), timeout, () -> archive.get(key(part), position, length, timeout))
+                    .orElseThrow(() -> lacks(part));
         } catch (ArchiveAwayException e) {
             failedReads.put(part, new Range(position, length));
             throw e;

@@ -1,7 +1,5 @@
 package tipfleet.storage.repair;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,14 +9,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.Shortfall;
 import tipfleet.storage.duty.Duties;
@@ -35,10 +31,9 @@ import tipfleet.storage.run.SortedRun;
  * that from every comparison of catalogs, so two replicas keep listing runs.
  *
  * <p>Mending a run destroys the evidence, while another replica may have the only copy of its blocks. So the finder first leaves a
- * <i>report</i> in the archive, and every replica that reads it uploads what it has, as for any {@link Shortfall}. One thread owns it.
+ * {@link MissingReport}, and every replica that reads it uploads what it has, as for any {@link Shortfall}. One thread owns it.
  */
 public final class RunAudit {
-    private static final String REPORT = "missing/1/runs";
     private static final int LAST_TURN = 1;
     private static final int OLD_RUNS_PER_LOOK = 4;
     private static final int CALLS_AT_ONCE = 4;
@@ -56,8 +51,8 @@ public final class RunAudit {
     private final PartRepairs repairs;
     private final ArchiveScrubber scrubber;
 
-    /** The last report that this replica has acted on: a random line, and then the runs' names. */
-    private List<String> heeded = List.of();
+    /** The last report that this replica has acted on. */
+    private MissingReport heeded = MissingReport.NONE;
 
     private long heededNanos;
     private List<SortedRun> unscrubbed = List.of();
@@ -92,10 +87,8 @@ public final class RunAudit {
             unscrubbed = List.of();
         }
 
-        List<String> report = ReadBack.attempt(archive, REPORT, ArchivedRuns.TIMEOUT)
-                .map(content -> new String(content, UTF_8).lines().toList())
-                .orElse(List.of());
-        if (!report.isEmpty() && !report.equals(heeded)) {
+        MissingReport report = MissingReport.read(archive);
+        if (!report.equals(MissingReport.NONE) && !report.equals(heeded)) {
             if (catalogsAgree()) {
                 heed(report, duties);
             }
@@ -105,7 +98,7 @@ public final class RunAudit {
         return TaskStep.WORKED;
     }
 
-    private void audit(List<String> report, Duties duties) throws IOException {
+    private void audit(MissingReport report, Duties duties) throws IOException {
         Catalog sealed = catalogs.newest();
         List<SortedRun> found = incomplete(nextRuns(sealed));
         if (!found.isEmpty() && catalogsAgree()) {
@@ -114,13 +107,13 @@ public final class RunAudit {
             for (SortedRun run : found) {
                 repairs.lookForMissing(run);
             }
-            if (found.stream().anyMatch(run -> !report.contains(run.name()))) {
-                reportAll(duties);
+            if (found.stream().anyMatch(run -> !report.names(run))) {
+                reportAll(report, duties);
             }
-        } else if (!report.isEmpty()
+        } else if (!report.equals(MissingReport.NONE)
                 && now() - heededNanos >= timing.grace().toNanos()
-                && incomplete(runsIn(report)).isEmpty()) {
-            archive.delete(REPORT, ArchivedRuns.TIMEOUT);
+                && incomplete(report.incompleteRuns(sealed)).isEmpty()) {
+            MissingReport.delete(archive);
         }
         lastAudited = sealed;
     }
@@ -146,23 +139,20 @@ public final class RunAudit {
         return runs;
     }
 
-    private void reportAll(Duties duties) throws IOException {
-        List<SortedRun> missing = incomplete(runsOf(catalogs.newest()).toList());
-        if (missing.isEmpty()) {
-            return;
-        }
-        List<String> report = Stream.concat(
-                        Stream.of(UUID.randomUUID().toString()),
-                        missing.stream().map(SortedRun::name))
-                .toList();
+    private void reportAll(MissingReport earlier, Duties duties) throws IOException {
+        MissingReport report =
+                earlier.withIncomplete(incomplete(runsOf(catalogs.newest()).toList()));
         if (catalogs.level() >= FeatureLevel.TWO) {
-            archive.put(REPORT, String.join("\n", report).getBytes(UTF_8), ArchivedRuns.TIMEOUT);
+            report.write(archive);
         }
         heed(report, duties);
     }
 
-    private void heed(List<String> report, Duties duties) throws IOException {
-        List<SortedRun> missing = runsIn(report);
+    private void heed(MissingReport report, Duties duties) throws IOException {
+        report.damagedParts(catalogs.newest()).stream()
+                .filter(part -> duties.turn(part) == 0)
+                .forEach(archived::suspect);
+        List<SortedRun> missing = report.incompleteRuns(catalogs.newest());
         if (!missing.isEmpty()) {
             catalogs.owe(Shortfall.hiddenBy(catalogs.newest(), missing));
         }
@@ -183,13 +173,6 @@ public final class RunAudit {
     private boolean catalogsAgree() throws IOException {
         catalogs.refresh(now(), 0);
         return catalogs.shortfall() == null;
-    }
-
-    private List<SortedRun> runsIn(List<String> report) {
-        Set<String> names = Set.copyOf(report);
-        return runsOf(catalogs.newest())
-                .filter(run -> names.contains(run.name()))
-                .toList();
     }
 
     private List<SortedRun> incomplete(Collection<SortedRun> runs) throws IOException {

@@ -11,8 +11,6 @@ import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.build.PartFiles;
 import tipfleet.storage.cache.CopyHealth;
 import tipfleet.storage.cache.SealedBlocks;
@@ -178,7 +176,7 @@ public final class ShortfallRepair {
                         missing++;
                     }
                 }
-            } catch (ArchiveAwayException | DamagedFileException e) {
+            } catch (IOException e) {
                 // A lost part must not keep the catalog back. If the archive is merely away, publishing fails next.
                 LOG.warn("cannot look for the abandoned tips of {}: {}", part, e.getMessage());
             }

@@ -25,6 +25,7 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedMembers;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.FleetStanding;
+import tipfleet.storage.catalog.TwinRuns;
 import tipfleet.storage.disk.DiskBudget;
 import tipfleet.storage.disk.DiskFullException;
 import tipfleet.storage.disk.Eviction;
@@ -124,7 +125,7 @@ public final class BlockStore implements AutoCloseable {
                 new ArchivedCatalogs(archive, standing, sealedFile.get().catalog(), indexes);
         history = new SharedHistory(
                 runs,
-                new ArchivedRuns(archive, counters.archiveReads, readTurns),
+                new ArchivedRuns(archive, counters.archiveReads, readTurns, new TwinRuns(archive, catalogs, standing)),
                 catalogs,
                 () -> sealedFile.get().catalog(),
                 (owners, search) -> peers.ask(owners, search.on(standing.branch())),
@@ -410,10 +411,6 @@ public final class BlockStore implements AutoCloseable {
         Window window = keeper.window();
         LogHash ofSealed = window.catalog().logHash();
         return ofSealed == null ? null : ofSealed.plus(window.settled());
-    }
-
-    public @Nullable LogHash sealedLogHash() {
-        return keeper.window().catalog().logHash();
     }
 
     /** What it has adopted as sealed. */

@@ -21,8 +21,11 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.repair.MissingReport;
+import tipfleet.storage.run.Part;
 
 /** What the archive has lost of runs and catalogs is made again soon, and what it no longer needs goes. */
 class ArchiveUpkeepTest {
@@ -65,6 +68,46 @@ class ArchiveUpkeepTest {
         List<Settled> recorded = new ArrayList<>();
         new ArchivedLog(fleet.archive, fleet.granted()).forEach(0, Long.MAX_VALUE, recorded::add);
         assertThat(recorded).isEqualTo(fleet.log);
+    }
+
+    @Test
+    void aPartThatABackupReportsAsDamagedIsMendedWithinAMinute() throws IOException {
+        Part part = fleet.catalog().runs(Indexes.BLOCKS).getFirst().run().partOf(0);
+        List<String> copies = List.of(ArchivedRuns.key(part), ArchivedRuns.spareKey(part));
+        byte[] sound = fleet.bucket.get(copies.getFirst(), Archives.TIMEOUT).orElseThrow();
+        copies.forEach(fleet.bucket::flipBit);
+        // After a start the scrub rests for longer than this takes.
+        fleet.stop(ID);
+        fleet.start(ID);
+        fleet.skippedTasks.clear();
+
+        MissingReport.read(fleet.bucket).withDamaged(List.of(part)).write(fleet.bucket);
+        for (int round = 0; round < 8; round++) {
+            fleet.round();
+        }
+
+        for (String key : copies) {
+            assertThat(fleet.bucket.get(key, Archives.TIMEOUT)).contains(sound);
+        }
+    }
+
+    @Test
+    void lostRunsOfTheOldCountsAreMadeAgainThoughNoQueryReadsThem(@TempDir Path folder) throws IOException {
+        fleet.close();
+        fleet = new StoreFleet(folder.resolve("upgraded"), 2, 1, 1L << 32);
+        fleet.found(1);
+        fleet.raiseLevel(FeatureLevel.ONE);
+        fleet.grow(9);
+        fleet.raiseLevel(FeatureLevel.TWO);
+        fleet.rest();
+        Part part = fleet.catalog().runs(Indexes.COUNTS).getFirst().run().partOf(0);
+        fleet.bucket.delete(ArchivedRuns.key(part), Archives.TIMEOUT);
+        fleet.skippedTasks.add("refill");
+        fleet.wipe(ID);
+
+        fleet.rest();
+
+        assertThat(fleet.bucket.keys()).contains(ArchivedRuns.key(part));
     }
 
     @Test

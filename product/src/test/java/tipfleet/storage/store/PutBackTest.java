@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,7 @@ import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
+import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.PeerSearch;
 import tipfleet.storage.search.SlowReads;
 import tipfleet.testing.KnownIssue;
@@ -531,6 +533,20 @@ class PutBackTest {
         fleet.stop(ID);
         Folders.delete(StoreFolder.in(fleet.data(ID)).runs());
         fleet.start(ID);
+        fleet.stores.get(ID).upkeep().follow(fleet.granted(), () -> true, LogWitness.NONE);
+
+        assertThatThrownBy(() -> assertNoOtherContentIsBelieved(firstThatTheArchiveLacks()))
+                .isInstanceOf(HistoryUnavailableException.class);
+    }
+
+    @Test
+    void norIfTheBackupTakesTheArchivesPlaceBeforeTheUpgradeHasEnded() throws IOException {
+        putBack(correctUnderOneName());
+        fleet.stop("replica-1");
+        fleet.stop(ID);
+        Folders.delete(StoreFolder.in(fleet.data(ID)).runs());
+        fleet.start(ID);
+        fleet.stores.get(ID).upkeep().follow(fleet.granted(), () -> true, LogWitness.NONE);
 
         KnownIssue.shows(() -> assertNoOtherContentIsBelieved(firstThatTheArchiveLacks()));
     }
@@ -745,14 +761,19 @@ class PutBackTest {
         return ofLostHistory;
     }
 
-    /** The same, in a fleet whose runs have the names of release 0.5.0, and which then gets its log hash. */
-    private Map<String, byte[]> upgradeAfterCorrectionUnderOneName() throws IOException {
+    /** The same, in a fleet whose runs have the names of release 0.5.0. */
+    private Map<String, byte[]> correctUnderOneName() throws IOException {
         fleet.close();
         fleet = new StoreFleet(folder.resolve("of-0.5.0"), 3, 2, ROOMY);
         fleet.found(1);
         fleet.dropLineage();
         liveOnce();
-        Map<String, byte[]> ofLostHistory = restoreAndCorrectOneBlock(Restore.BY_RELEASE_050);
+        return restoreAndCorrectOneBlock(Restore.BY_RELEASE_050);
+    }
+
+    /** The same, and then it gets its log hash. */
+    private Map<String, byte[]> upgradeAfterCorrectionUnderOneName() throws IOException {
+        Map<String, byte[]> ofLostHistory = correctUnderOneName();
         fleet.raiseLevel();
         fleet.rest();
         return ofLostHistory;
