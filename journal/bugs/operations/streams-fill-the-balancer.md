@@ -9,6 +9,8 @@ Found by a model that tested clients and balancers.
 **Fix.** Each file refuses streams and WebSockets well below its limit, and earlier for a client that has many. A crowded HAProxy also keeps no connection idle, and at last closes new ones from a greedy address.
 The limits rose so that the 4,000 which worked before still do. A plain limit for each address was rejected, since behind another proxy all clients have one.
 
+The same model saw that a page of `/v1/blocks` had 2 s, where other lists have 15 s. It now has as long (`longCallIsAskedOnceAndAnswered`).
+
 **Cost.** The balancers need 13,000 file descriptors, up from 8,000.
 
 **Tests.** `BalancerFilesIT.streamsAndSocketsLeaveRoomForOtherClientsAndForQueries` and `idleConnectionsDoNotFillHaproxy`. The file for a public API was checked with the finder's script.

@@ -58,14 +58,17 @@ class BalancerFilesIT {
 
                 replica.snapshot.duringRead = () -> {
                     ReadMeter.charge(16 << 20);
-                    LockSupport.parkNanos(asked.incrementAndGet() == 2 ? TimeUnit.SECONDS.toNanos(3) : 0);
+                    LockSupport.parkNanos(asked.incrementAndGet() == 1 ? TimeUnit.SECONDS.toNanos(3) : 0);
                 };
-                long beganNanos = System.nanoTime();
-                assertThat(send(port, Wire.request("GET", "/v1/accounts/" + Sample.BOB + "/transactions?limit=1000")))
-                        .isEqualTo(200);
-                assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
-                        .as("a page, from its first attempt")
-                        .isGreaterThan(Duration.ofMillis(2900));
+                for (String list : List.of("/v1/accounts/" + Sample.BOB + "/transactions", "/v1/blocks")) {
+                    asked.set(0);
+                    long beganNanos = System.nanoTime();
+                    assertThat(send(port, Wire.request("GET", list + "?limit=1000")))
+                            .isEqualTo(200);
+                    assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+                            .as("a page of %s, from its first attempt", list)
+                            .isGreaterThan(Duration.ofMillis(2900));
+                }
             }
         }
     }
