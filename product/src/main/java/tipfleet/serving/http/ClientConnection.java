@@ -79,9 +79,18 @@ final class ClientConnection {
         room = new AnswerRoom(port, client);
     }
 
+    /** Of what has just been read. */
+    long arrivalNanos() {
+        return dispatcher.arrivalNanos(channel, isNew);
+    }
+
     void received(ParsedRequest request) {
+        received(request, arrivalNanos());
+    }
+
+    void received(ParsedRequest request, long arrivedNanos) {
         if (!requests.isEnding()) {
-            PendingRequest pending = new PendingRequest(this, request, dispatcher.arrivalNanos(channel, isNew));
+            PendingRequest pending = new PendingRequest(this, request, arrivedNanos);
             isNew = false;
             pending.first = isIdle();
             pending.last |= surplus && !(request.route() instanceof Route.Continue);
@@ -375,6 +384,7 @@ final class ClientConnection {
             case Route.Ungated route -> dispatcher.respond(pending, route, surplus);
             case Route.Gated _ when surplus -> pending.refused(Refusals.CONNECTIONS);
             case Route.Gated _ when refusesAsLost(request) -> pending.refused(Refusals.LEDGER_LOST);
+            case Route.Gated route when route.equals(OrdinaryRequests.UNREAD) -> pending.refused(Refusals.OVERLOADED);
             case Route.Rpc _, Route.Translated _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
             case Route.Gated route -> {
                 Call call = new Call(

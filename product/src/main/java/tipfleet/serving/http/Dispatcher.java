@@ -46,6 +46,7 @@ final class Dispatcher {
     final LedgerAfter ledgerAfter;
     final WriteTurns writes;
     final SharedTurns streams;
+    final SocketBacklog backlog = new SocketBacklog();
     final SendBuffer sendBuffer = new SendBuffer();
 
     private final EventLoop loop;
@@ -129,7 +130,7 @@ final class Dispatcher {
             return;
         }
         // An upgrade has no proof of the tip, without which a remembered verdict may be stale. This call gives it one.
-        Call proof = Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.fromNow());
+        Call proof = Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
         ledgerAfter.answer(after, proof.client(), proof.deadline(), to -> backend.answer(proof, to), new Recipient() {
             @Override
             public boolean isWaiting() {

@@ -16,9 +16,11 @@ record IdleReader(ClientConnection connection, Dispatcher dispatcher, RequestDec
     public void take(byte[] packet) {
         try {
             var requests = new OrdinaryRequests(packet, dispatcher.port.limits.bodyBytes());
+            long arrivedNanos = connection.arrivalNanos();
+            boolean toRefuse = dispatcher.backlog.isTooOld(arrivedNanos, System.nanoTime());
             int taken = 0;
-            for (ParsedRequest request; (request = requests.next()) != null; taken = requests.position()) {
-                connection.received(request);
+            for (ParsedRequest request; (request = requests.next(toRefuse)) != null; taken = requests.position()) {
+                connection.received(request, arrivedNanos);
             }
             if (taken == packet.length) {
                 dispatcher.giveTurn(connection);

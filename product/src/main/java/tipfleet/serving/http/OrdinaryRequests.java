@@ -8,6 +8,7 @@ import io.netty.util.AsciiString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.query.BlockName;
@@ -27,6 +28,9 @@ import tipfleet.serving.query.BlockName;
 final class OrdinaryRequests {
     /** No request in such a packet can reach a limit on its line or headers. */
     static final int MAX_PACKET_BYTES = Math.min(RequestDecoder.MAX_LINE_BYTES, RequestDecoder.MAX_HEADER_BYTES);
+
+    /** Stands for any query whose refusal has REST's form. No target is routed to it. */
+    static final Route.Gated UNREAD = new Route.HasPassed(new BlockName(0, new Hash(0, 0, 0, 0)));
 
     private static final int MAX_LENGTH_DIGITS = 4;
     private static final String END_OF_LINE = "\r\n";
@@ -48,6 +52,12 @@ final class OrdinaryRequests {
     /** The next request, or null if it is not an ordinary one. Do not call it again after that. */
     @Nullable
     ParsedRequest next() {
+        return next(false);
+    }
+
+    /** With {@code toRefuse}, a REST query that ends the packet gets {@link #UNREAD} for its route. Its parameters are most of what it costs. */
+    @Nullable
+    ParsedRequest next(boolean toRefuse) {
         HttpMethod method = skip("GET /") ? HttpMethod.GET : skip("POST /") ? HttpMethod.POST : null;
         if (method == null) {
             return null;
@@ -101,7 +111,8 @@ final class OrdinaryRequests {
         }
         Bytes body = length > 0 ? Bytes.wrap(Arrays.copyOfRange(packet, at, at + length)) : Bytes.EMPTY;
         at += body.length();
-        Route route = Call.routeOf(method, target, body);
+        boolean isQuery = method.equals(HttpMethod.GET) && target.startsWith("/v1/") && !target.startsWith("/v1/stream");
+        Route route = toRefuse && isQuery && targetStart == "GET ".length() && at == packet.length ? UNREAD : Call.routeOf(method, target, body);
         return route instanceof Route.Stream
                 ? null
                 : new ParsedRequest(
