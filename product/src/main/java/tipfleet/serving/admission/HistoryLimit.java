@@ -10,13 +10,24 @@ import java.util.function.BooleanSupplier;
  * machine begins them all and finishes none in time. So while it is full and they are slow, the limit is what it has lately
  * finished in {@link #TARGET_NANOS}. On a machine with time to spare, slow calls are the archive's doing, and a limit would only
  * hold up those that an owner can answer.
+ *
+ * <p>Some full machines are slow at any limit, and a low one would only lose their answers. Others finish so few calls that only a low one
+ * makes them quick. Only a trial tells the two apart.
  */
 public final class HistoryLimit {
     /** A client asks a second time after 250 ms. If admitted calls took that long, each would be worked on twice. */
     static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
 
-    /** Every hand-over between threads is slow on a full machine, however few calls it has. A lower limit would only lose answers. */
-    static final int LEAST = 32;
+    /** The limit is lower only for as long as that loses hardly any answers. */
+    static final int USUAL_LEAST = 32;
+
+    private static final int LEAST = 4;
+
+    /** What a limit under the usual least aims at. */
+    private static final long SLOW_TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(220);
+
+    private static final double NEARLY_ALL = 0.8;
+    private static final long BETWEEN_TRIALS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     static final int MOST = 1000;
 
@@ -33,9 +44,15 @@ public final class HistoryLimit {
     private double callNanos;
     private double elapsedNanos;
 
+    /** The rate with at least the usual least of calls under way. Infinite if there were fewer, or a trial is not due. */
+    private double provenPerNano = Double.POSITIVE_INFINITY;
+
+    private long nextTrialNanos;
+
     public HistoryLimit(BooleanSupplier machineIsFull, long nowNanos) {
         this.machineIsFull = machineIsFull;
         periodNanos = nowNanos;
+        nextTrialNanos = nowNanos;
     }
 
     public int calls() {
@@ -51,9 +68,21 @@ public final class HistoryLimit {
         elapsedNanos += Math.min(nowNanos - periodNanos, 2 * PERIOD_NANOS);
         periodNanos = nowNanos;
         boolean tooMany = callNanos / calls > TARGET_NANOS && machineIsFull.getAsBoolean();
-        limit = Math.clamp(tooMany ? calls / elapsedNanos * TARGET_NANOS : limit * GROWTH, LEAST, MOST);
+        double perNano = calls / elapsedNanos;
+        limit = Math.min(MOST, tooMany ? Math.max(perNano * TARGET_NANOS, least(perNano, nowNanos)) : limit * GROWTH);
         calls *= MEMORY;
         callNanos *= MEMORY;
         elapsedNanos *= MEMORY;
+    }
+
+    private double least(double perNano, long nowNanos) {
+        if (limit >= USUAL_LEAST) {
+            boolean due = callNanos / elapsedNanos > NEARLY_ALL * USUAL_LEAST && nowNanos - nextTrialNanos >= 0;
+            provenPerNano = due ? perNano : Double.POSITIVE_INFINITY;
+        } else if (perNano < NEARLY_ALL * provenPerNano) {
+            provenPerNano = Double.POSITIVE_INFINITY;
+            nextTrialNanos = nowNanos + BETWEEN_TRIALS_NANOS;
+        }
+        return Math.clamp(provenPerNano * SLOW_TARGET_NANOS, LEAST, USUAL_LEAST);
     }
 }

@@ -8,7 +8,6 @@ import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.testing.KnownIssue;
 
 /** Each test offers more calls than the limit lets in. */
 class HistoryLimitTest {
@@ -17,7 +16,7 @@ class HistoryLimitTest {
     private final HistoryLimit limit = new HistoryLimit(() -> full, now);
 
     @ParameterizedTest
-    @ValueSource(ints = {150, 300, 500, 2000})
+    @ValueSource(ints = {25, 50, 100, 150, 300, 500, 2000})
     void fullMachineKeepsItsRateAndEndsCallsBeforeClientsAskAgain(int capacity) {
         run(2, capacity, 60 * MILLISECOND);
 
@@ -27,24 +26,14 @@ class HistoryLimitTest {
         assertThat(took.getMax()).isLessThan(250 * MILLISECOND);
     }
 
-    /** The price of the floor, which the next test needs: these calls end after their clients have asked again. */
-    @Test
-    void verySlowMachineKeepsItsRateAndQueuesOnlyTheFloor() {
-        run(2, 50, 60 * MILLISECOND);
+    @ParameterizedTest
+    @ValueSource(ints = {240, 400, 1000})
+    void trialsOfALowLimitCostLittleIfTheArchiveIsWhatIsSlow(int archiveMillis) {
+        run(30, 100_000, archiveMillis * MILLISECOND);
 
-        LongSummaryStatistics took = run(10, 50, 60 * MILLISECOND);
+        long finished = run(100, 100_000, archiveMillis * MILLISECOND).getCount();
 
-        assertThat(took.getCount()).isEqualTo(500);
-        assertThat(took.getMax()).isEqualTo(640 * MILLISECOND);
-    }
-
-    @Test
-    void verySlowMachineEndsCallsBeforeClientsAskAgain() {
-        run(2, 50, 60 * MILLISECOND);
-
-        LongSummaryStatistics took = run(10, 50, 60 * MILLISECOND);
-
-        KnownIssue.shows(() -> assertThat(took.getMax()).isLessThan(250 * MILLISECOND));
+        assertThat(finished * archiveMillis / 100_000.0).isGreaterThan(0.9 * HistoryLimit.USUAL_LEAST);
     }
 
     @Test
@@ -56,7 +45,7 @@ class HistoryLimitTest {
 
     @Test
     void slowArchiveLimitsNothingOnceTheMachineHasTimeToSpare() {
-        run(5, 100, 60 * MILLISECOND);
+        run(5, 160, 60 * MILLISECOND);
         assertThat(limit.calls()).isEqualTo(32);
 
         full = false;

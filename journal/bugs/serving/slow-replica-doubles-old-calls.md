@@ -1,0 +1,11 @@
+# A very slow replica's calls for old history took so long that clients asked twice
+
+Found by a model that read the code. The limit on those calls was never under 32, so at 50 a second each took 640 ms.
+
+**Cause.** The floor is there for machines whose calls are slow at any limit, [which a floor of 8 choked](../../admission.md#calls-for-old-history). One measurement cannot tell the two kinds apart.
+
+**Fix.** A full machine with about 32 calls under way tries what it finishes in 220 ms. If that loses a fifth of its rate, it goes back to 32 for 10 s.
+
+**Cost.** In the test's model, a full machine with a slow archive loses under a tenth of those answers to the trials. No real machine has run it.
+
+**Tests.** `HistoryLimitTest`.
