@@ -57,17 +57,17 @@ With three real replicas, that rule took 25 s to leave a surge. After two of the
 
 ## The rules now
 
-A replica ends each window with its number of links, and with whether its host is easy, busy, or busy and late with a block. Release 0.7.0 ignores both fields, and counts as easy.
+A replica ends each window with its number of links, whether its host is busy, and a pause. Release 0.7.0 ignores those fields, and counts as having time to spare.
 
 | Rule | Why |
 | --- | --- |
-| Pings, resent packets, and on a busy host hedges, wait 1 ms for each link of the replica | A fleet at 55% tipped over unaided in three runs of three, with over 700 packets resent a second |
+| Pings, and on a busy host hedges, wait 1 ms for each link of the replica. So do resent packets, and 3 ms with over 16 links | A fleet at 55% tipped over unaided in three runs of three, with over 700 packets resent a second |
 | In an overload of a busy host, the window is steered to 50 ms of lag, and under one call the link pauses | One call on each of 90 links is already most of a client's patience |
 | The wait for room and two lags share 200 ms | A call for old history passes its replica's packets twice |
 | A queue is overloaded once it has been long for a second more than short, and a long lag counts | A link with three calls a second is never long for a whole second |
 | On a busy host with over 16 links, a round trip over 10 ms counts as distance only when it has come three times, within 3 ms | A link that opened to a full replica saw no lag, and widened its window by the queue |
 | While most links are overloaded, no call is hedged, or retried after `overloaded`. With over 16 links, a replica never gets more than about 100 hedges a second | Each thread's budget earns 20 attempts a second by time alone, which is more than a thin thread has requests |
-| A busy replica that is over a second late with a block has its windows shrunk | Sleeping query threads saves nothing of what their packets cost |
+| A busy replica that is late with a block [has its links pause](bugs/serving/surge-holds-the-tip.md) | Sleeping query threads saves nothing of what their packets cost |
 
 Gone are the extra cell for a saturated gateway, the pings to an unready replica, which now says when it is ready, and routine pings on a link that carries calls.
 
@@ -85,9 +85,9 @@ Four replies took up to 2.1 s in one surge, while a build filled the gateways' c
 
 Two more runs had large blocks and no old history. Each had a surge, then a second one that began together with a quota, and a stall of 4 s. No reply took over 2 s, and the tip kept the ledger's pace through the surges.
 **But it stood still once in each**, and replicas were benched a few times: for 5.0 s with imports of 41% of a core and a quota of 0.7, and on an earlier build for 7.1 s with 51% and 0.8.
-A host knows that it is busy only after 2 s or more, and a gateway waits another second before it calls that an overload. A quicker measure of idle time is the next thing to try.
+That had [four causes](bugs/serving/surge-holds-the-tip.md), which are mended.
 
-None of this helps a replica that clients ask directly. With a quarter of a core and 4,000 large requests a second, it answered 9 a second before and 15 after, and some waited over 3 s.
+None of this helps a replica that clients ask directly. With a quarter of a core and 4,000 large requests a second, it answered 9 a second before and 15 after, and some waited over 3 s. That has [its own entry](bugs/serving/flooded-port-refuses-late.md).
 
 ## What failed, and what was not built
 
@@ -99,5 +99,10 @@ None of this helps a replica that clients ask directly. With a quarter of a core
 - **Doubting every long round trip** refused calls to an idle replica 400 ms away for its first second. A far replica that is busy and has many links still pays that.
 - **One link for each gateway** was not built. It does nothing for many small gateways, so windows under one call were needed anyway, and it would put every call through one thread.
 - **A wait of 50 ms at all times** was not built. It would refuse any burst at a cold replica.
-- **A lower floor for old history** than 32 calls was not built. A machine that finishes 50 a second needs it, but [a floor of 8](admission.md#calls-for-old-history) choked real machines, whose calls are slow at any limit.
-- **Steering swings with 400 links** to a replica of 520 calls a second, since each has about one reply a second. In simulation it still recovers, but only half of a surge's answers are timely. The test stops at 200 links.
+- **Steering swung with 400 links,** [until they pinged less](bugs/serving/steering-swings-with-400-links.md).
+
+## Many gateways
+
+Ninety gateway processes of one thread each filled the six cores that they had, so that run says little about waits. But their replica got 40 to 60 packets for each answer.
+While the archive is slow, every link has a late call all the time, and could ping every 80 ms. With over 16 links, a link now waits 5 ms for each between such pings.
+A replica that dies while all of a link's calls wait for the archive is then noticed that much later, which is 450 ms with 90 links.

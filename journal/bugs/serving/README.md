@@ -58,6 +58,10 @@
 - [One client with no credentials could take service from the rest](one-client-takes-service.md)
 - [Requests fail when most replicas are lost and return at once](overload-fails-requests.md)
 - [An overload outlasted its surge](overload-outlasts-its-surge.md)
+- [A surge under a quota held the tip for 5 to 8 s](surge-holds-the-tip.md)
+- [With 400 links, an overload's admitted calls were still late](steering-swings-with-400-links.md)
+- [A port that clients flood refuses late](flooded-port-refuses-late.md)
+- [A very slow replica's calls for old history took so long that clients asked twice](slow-replica-doubles-old-calls.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)
 - [A pinned call of a method that the node lacks was refused for ever](pinned-call-of-missing-method.md)

@@ -3,6 +3,7 @@ package tipfleet.runtime.os;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,9 @@ public final class Headroom {
     /** Blocks come in bursts about this far apart, so a shorter look would see only a burst or only a calm. */
     private static final long PERIOD_NANOS = 2_000_000_000;
 
+    /** The look moves on by this much at a time, so that a sudden load shows within the period. */
+    private static final long STEP_NANOS = PERIOD_NANOS / 8;
+
     /** A small core moves 150 to 250 MB a second, so a transfer at this rate leaves about half of what was idle. */
     private static final long BYTES_PER_IDLE_CORE_SECOND = 150_000_000;
 
@@ -28,12 +32,26 @@ public final class Headroom {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    private static @Nullable ProcessorTime before;
+    /**
+     * @param quotaBusyNanos the time so far for which the container's quota was in use, or without one the whole machine
+     * @param quotaOwnNanos the part of that which this process used
+     */
+    private record Reading(
+            long nanos, ProcessorTime cores, long usedNanos, double quotaBusyNanos, double quotaOwnNanos) {
+        double idleShareSince(Reading earlier) {
+            return Math.min(
+                    1 - (quotaBusyNanos - earlier.quotaBusyNanos) / (nanos - earlier.nanos),
+                    cores.idleShareSince(earlier.cores));
+        }
+    }
+
+    /** The first is the last one that is a whole period old, once there is one. */
+    private static final ArrayDeque<Reading> READINGS = new ArrayDeque<>();
+
     private static double ownShare;
     private static double ownCores;
-    private static long usedBeforeNanos;
-    private static long beforeNanos;
     private static double idleShare = 1;
+    private static double lastIdleShare = 1;
 
     private Headroom() {}
 
@@ -52,6 +70,12 @@ public final class Headroom {
         return idleShare() < BUSY_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
     }
 
+    /** The same for only the last quarter of a second or so. Any import makes it true, so it takes another sign to call it an overload. */
+    public static synchronized boolean isBusyNow() {
+        idleShare();
+        return lastIdleShare < BUSY_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
+    }
+
     /**
      * The cores that this process's threads would get with no time left idle. A quota lowers that, and so does what its packets cost outside it.
      * It is infinite if the process does too little to tell.
@@ -61,27 +85,50 @@ public final class Headroom {
         return ownShare > LEAST_OWN_SHARE && ownCores > 0 ? ownCores / busyShare : Double.POSITIVE_INFINITY;
     }
 
-    /** From 0 to 1, over the last period that has ended. Periods end only at calls, so a rare caller gets a long mean. */
+    /** From 0 to 1, over the last period. Readings are taken only at calls, so a rare caller gets a long mean. */
     public static synchronized double idleShare() {
         long nowNanos = System.nanoTime();
-        if (before == null || nowNanos - beforeNanos >= PERIOD_NANOS) {
+        Reading last = READINGS.peekLast();
+        if (last == null || nowNanos - last.nanos() >= STEP_NANOS) {
             try {
-                ProcessorTime now = ProcessorTime.ofOwnCores();
-                // Under a container's quota, the JDK gives these as parts of the quota.
-                double unused = 1 - Math.max(0, SYSTEM.getCpuLoad());
-                long usedNanos = SYSTEM.getProcessCpuTime();
-                ownCores = before == null ? 0 : (double) (usedNanos - usedBeforeNanos) / (nowNanos - beforeNanos);
-                usedBeforeNanos = usedNanos;
-                ownShare = Math.max(
-                        SYSTEM.getProcessCpuLoad(),
-                        ownCores / Runtime.getRuntime().availableProcessors());
-                idleShare = before == null ? 1 : Math.min(unused, now.idleShareSince(before));
-                before = now;
-                beforeNanos = nowNanos;
+                READINGS.add(read(last, nowNanos));
+                lastIdleShare = last == null ? 1 : READINGS.getLast().idleShareSince(last);
+                measure(nowNanos);
             } catch (IOException e) {
                 LOG.debug("cannot read the processor's times, as when descriptors have run out", e);
             }
         }
         return idleShare;
+    }
+
+    /** The JDK gives its loads since they were last asked for, and under a container's quota as parts of that. */
+    private static Reading read(@Nullable Reading last, long nowNanos) throws IOException {
+        ProcessorTime cores = ProcessorTime.ofOwnCores();
+        double busy = Math.max(0, SYSTEM.getCpuLoad());
+        double own = Math.max(0, SYSTEM.getProcessCpuLoad());
+        return new Reading(
+                nowNanos,
+                cores,
+                SYSTEM.getProcessCpuTime(),
+                last == null ? 0 : last.quotaBusyNanos() + busy * (nowNanos - last.nanos()),
+                last == null ? 0 : last.quotaOwnNanos() + own * (nowNanos - last.nanos()));
+    }
+
+    private static void measure(long nowNanos) {
+        Reading first = null;
+        while (nowNanos - READINGS.element().nanos() >= PERIOD_NANOS) {
+            first = READINGS.remove();
+        }
+        if (first == null) {
+            return;
+        }
+        READINGS.addFirst(first);
+        Reading last = READINGS.getLast();
+        double nanos = nowNanos - first.nanos();
+        ownCores = (last.usedNanos() - first.usedNanos()) / nanos;
+        ownShare = Math.max(
+                (last.quotaOwnNanos() - first.quotaOwnNanos()) / nanos,
+                ownCores / Runtime.getRuntime().availableProcessors());
+        idleShare = last.idleShareSince(first);
     }
 }

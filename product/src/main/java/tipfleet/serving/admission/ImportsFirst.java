@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +14,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.ledger.Hash;
 
 /**
  * Keeps queries from making a replica so late with a block that it is benched. Any thread may use it.
@@ -54,6 +56,9 @@ public final class ImportsFirst {
     /** A loop that is within its share need not be woken so often. */
     private static final long IDLE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** With more blocks missing, each may be stored quickly, and the ledger still be faster. */
+    private static final int MOST_OF_A_FORK = 8;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** What a thread has paid for. */
@@ -67,6 +72,10 @@ public final class ImportsFirst {
     private final Map<Lack, Spell> spells = new ConcurrentSkipListMap<>();
     private volatile long overloadedUntilNanos;
     private long heldOrder;
+    private volatile Set<Hash> missing = Set.of();
+
+    /** When one of those was last stored, or they began to be missed. */
+    private volatile long gainedNanos;
 
     /**
      * @param cores what the process can get, which may be a part of one
@@ -107,14 +116,27 @@ public final class ImportsFirst {
         overloadedUntilNanos = nowNanos + Timing.SECOND;
     }
 
-    /** Whether a block has been lacking for over a second. Gateways must then hold back too, since no sleep saves what their packets cost. */
-    public boolean isFarBehind() {
-        for (Spell spell : spells.values()) {
-            if (clock.getAsLong() - spell.beganNanos >= Timing.SECOND && !spell.isOver()) {
-                return true;
-            }
+    /** Says which blocks are wanted and not stored. */
+    public synchronized void setMissing(Set<Hash> blocks) {
+        if (missing.isEmpty() || !blocks.containsAll(missing)) {
+            gainedNanos = clock.getAsLong();
         }
-        return false;
+        missing = blocks;
+    }
+
+    /** A fork's blocks take seconds on any small machine, so their age alone does not make a replica late. */
+    public ImportState state() {
+        Spell tip = spells.get(Lack.TIP);
+        Spell head = spells.get(Lack.HEAD);
+        long nowNanos = clock.getAsLong();
+        long stalledNanos = nowNanos - gainedNanos;
+        if (missing.isEmpty() || stalledNanos >= Lack.HEAD.untilNanos) {
+            return ImportState.CURRENT;
+        }
+        boolean late = stalledNanos >= Lack.HEAD.fromNanos
+                || (tip != null && tip.isInForce())
+                || (missing.size() > MOST_OF_A_FORK && head != null && head.isInForce());
+        return late ? ImportState.LATE : ImportState.GAINING;
     }
 
     /** While the replica is late, sleeps for what the calling thread has used beyond the queries' share. Says whether it slept. */

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.ImportState;
 
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
 public interface Backend {
@@ -20,9 +21,9 @@ public interface Backend {
     /** Whether a query would be answered now, as far as is known. */
     boolean ready();
 
-    /** Whether queries should give way, since a replica has been waiting for a block for long. */
-    default boolean isLateWithBlock() {
-        return false;
+    /** Only a replica has any. */
+    default ImportState imports() {
+        return ImportState.CURRENT;
     }
 
     /** Finds out whether it is {@link #ready}, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */

@@ -16,6 +16,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.CallQueue;
 import tipfleet.serving.admission.HistoryLimit;
+import tipfleet.serving.admission.ImportState;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -75,8 +76,8 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
-    public boolean isLateWithBlock() {
-        return source.importsFirst.isFarBehind();
+    public ImportState imports() {
+        return source.importsFirst.state();
     }
 
     /** An idle replica does not poll, and its lease says only that it reaches the leader. So the check proves the tip. */

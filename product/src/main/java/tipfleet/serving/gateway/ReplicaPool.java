@@ -39,9 +39,14 @@ final class ReplicaPool implements AutoCloseable {
     /** A replica that got no calls would never warm up. */
     private static final double LEAST_WARMTH = 0.1;
 
+    /** A full replica may miss a renewal, and leave the roster for a moment. New handshakes on all of its links would make it miss the next. */
+    private static final long RETIRING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Retiring(ReplicaLink link, long sinceNanos) {}
+
     private final ReplicaSet set;
     private final LinkPacer pacer;
-    private final List<ReplicaLink> retiring = new ArrayList<>();
+    private final Map<Endpoint, Retiring> retiring = new HashMap<>();
     private List<ReplicaLink> links = List.of();
     private List<Endpoint> linked = List.of();
     private FleetShare share = FleetShare.NONE;
@@ -75,7 +80,7 @@ final class ReplicaPool implements AutoCloseable {
     FleetShare share(long nowNanos) {
         if (set.share() != share || set.linked() != linked) {
             share = set.share();
-            relink(set.linked());
+            relink(set.linked(), nowNanos);
             sort(nowNanos);
         }
         return share;
@@ -170,11 +175,12 @@ final class ReplicaPool implements AutoCloseable {
         }
         sort(nowNanos);
         // A check may move calls to other links, and so take up a new share.
-        for (ReplicaLink link : List.copyOf(retiring)) {
+        for (Retiring left : List.copyOf(retiring.values())) {
+            ReplicaLink link = left.link();
             link.check(nowNanos);
-            if (link.outstanding() == 0) {
+            boolean mayReturn = link.isConnected() && nowNanos - left.sinceNanos() < RETIRING_NANOS;
+            if (link.outstanding() == 0 && !mayReturn && retiring.remove(link.endpoint(), left)) {
                 link.close();
-                retiring.remove(link);
             }
         }
     }
@@ -182,7 +188,7 @@ final class ReplicaPool implements AutoCloseable {
     @Override
     public void close() {
         links.forEach(ReplicaLink::close);
-        retiring.forEach(ReplicaLink::close);
+        retiring.values().forEach(left -> left.link().close());
     }
 
     private void countBytes(ReplicaLink link) {
@@ -194,17 +200,15 @@ final class ReplicaPool implements AutoCloseable {
     }
 
     /** New replicas are used once they say that they are ready. Those that are left out finish what they have begun. */
-    private void relink(List<Endpoint> endpoints) {
-        Map<Endpoint, ReplicaLink> old = new HashMap<>();
-        links.forEach(link -> old.put(link.endpoint(), link));
+    private void relink(List<Endpoint> endpoints, long nowNanos) {
+        links.forEach(link -> retiring.put(link.endpoint(), new Retiring(link, nowNanos)));
         linked = endpoints;
         links = endpoints.stream()
                 .distinct()
-                .map(replica -> old.containsKey(replica)
-                        ? old.remove(replica)
+                .map(replica -> retiring.containsKey(replica)
+                        ? retiring.remove(replica).link()
                         : new ReplicaLink(set.network, pacer, replica, set.largeAnswers))
                 .toList();
-        retiring.addAll(old.values());
     }
 
     private void sort(long nowNanos) {

@@ -130,7 +130,8 @@ final class Dispatcher {
             return;
         }
         // An upgrade has no proof of the tip, without which a remembered verdict may be stale. This call gives it one.
-        Call proof = Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
+        Call proof =
+                Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
         ledgerAfter.answer(after, proof.client(), proof.deadline(), to -> backend.answer(proof, to), new Recipient() {
             @Override
             public boolean isWaiting() {

@@ -111,8 +111,11 @@ final class OrdinaryRequests {
         }
         Bytes body = length > 0 ? Bytes.wrap(Arrays.copyOfRange(packet, at, at + length)) : Bytes.EMPTY;
         at += body.length();
-        boolean isQuery = method.equals(HttpMethod.GET) && target.startsWith("/v1/") && !target.startsWith("/v1/stream");
-        Route route = toRefuse && isQuery && targetStart == "GET ".length() && at == packet.length ? UNREAD : Call.routeOf(method, target, body);
+        boolean isQuery =
+                method.equals(HttpMethod.GET) && target.startsWith("/v1/") && !target.startsWith("/v1/stream");
+        Route route = toRefuse && isQuery && targetStart == "GET ".length() && at == packet.length
+                ? UNREAD
+                : Call.routeOf(method, target, body);
         return route instanceof Route.Stream
                 ? null
                 : new ParsedRequest(

@@ -79,7 +79,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private @Nullable ReplicaStatus said;
     private boolean draining;
     private int ticks;
-    private long spacingNanos;
+    private long resendNanos;
 
     private GatewayLink(Channel channel, LinkUpgrade replica, Backend backend) {
         this.channel = channel;
@@ -119,6 +119,7 @@ final class GatewayLink extends LinkFrames.Reader {
                     call.cancel();
                 }
             }
+            case LinkFrames.LAGGED -> account.lagged();
             case LinkFrames.PING -> statusDue = true;
             default -> throw new CorruptedFrameException("a frame of type " + type);
         }
@@ -320,13 +321,12 @@ final class GatewayLink extends LinkFrames.Reader {
 
         if (takesWindows) {
             windowDue = false;
-            HostLoad host =
-                    !Headroom.isBusy() ? HostLoad.EASY : backend.isLateWithBlock() ? HostLoad.BEHIND : HostLoad.BUSY;
-            LinkWindow window = account.window(host);
+            boolean busy = Headroom.isBusy() || (account.mostLinksLag() && Headroom.isBusyNow());
+            LinkWindow window = account.window(busy, backend.imports());
             window.write(whole);
-            if (window.spacingNanos() != spacingNanos) {
-                spacingNanos = window.spacingNanos();
-                Transport.retransmitAfter(channel, spacingNanos);
+            if (window.resendNanos() != resendNanos) {
+                resendNanos = window.resendNanos();
+                Transport.retransmitAfter(channel, resendNanos);
             }
         }
         batch = null;

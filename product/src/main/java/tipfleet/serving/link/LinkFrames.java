@@ -26,11 +26,12 @@ import tipfleet.serving.answer.CallDeadline;
  *          CLIENT   address[4 or 16]                    whose they are
  *          CALL     id[4] isRpc[1] target position body   only to or from 0.6.0
  *          TIMED    left[4] leftIfCostly[4] ...         a CALL, after the milliseconds until its deadlines
+ *          LAGGED                                       the next call follows a slow reply; only to a replica that counts its links
  *          CANCEL   id[4]
  *          PING                                         asks for a STATUS
  * replica  NAME     id machine[8] takesClients[1]       its first frame; only 0.6.0 reads the rest: 0 and true
  *          STATUS   ready[1] warns[1] ticks[1] lost[1] level[1] asked[1]   also whenever it changes; see PacketRate
- *          WINDOW   settled[4] size[4] speed[4] load[1] links[4]   ends each write, except to 0.6.0; see WindowSizer
+ *          WINDOW   settled[4] size[4] speed[4] links[4] busy[1] pause[2]   ends each write, except to 0.6.0; see WindowSizer
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
  *          PIECE    id[4] more of the body
  *          COSTLY   id[4]                               the call may take long, and would anywhere
@@ -57,6 +58,7 @@ final class LinkFrames {
     static final byte TIMED = 14;
     static final byte WINDOW = 15;
     static final byte WAITING = 16;
+    static final byte LAGGED = 17;
 
     /** Far more than the largest request body, or a piece. */
     private static final int MAX_FRAME_BYTES = 16 << 20;

@@ -14,11 +14,16 @@ final class LinkTimes {
     /** So a replica gets at most 100 pings a second that no late call has caused. */
     static final int SPACINGS_BETWEEN_PINGS = 10;
 
+    /** And with many links at most 200 that one has. While the archive is slow, every link has a late call all the time. */
+    private static final int SPACINGS_BETWEEN_PROBES = 5;
+
     /** Longer than two reads of the archive. Pings during those would take more packets than the call does. */
     private static final long ELSEWHERE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     /** Two long stalls in a row must not hide a third for long. */
     private static final long LONGEST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final int SPACINGS_OF_LAG = 3;
 
     /** A round trip within one region. */
     private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -70,11 +75,14 @@ final class LinkTimes {
     /** Whether other links may keep a queue up at the replica, so that this one never sees it empty. */
     private boolean crowded;
 
+    private boolean oneOfMany;
+
     /** Says whether the {@link LinkWindow#spacingNanos} has changed. */
     boolean told(LinkWindow window) {
         boolean changed = window.spacingNanos() != spacingNanos;
         spacingNanos = window.spacingNanos();
-        crowded = window.host() != HostLoad.EASY && window.isOneOfMany();
+        oneOfMany = window.isOneOfMany();
+        crowded = window.busy() && oneOfMany;
         return changed;
     }
 
@@ -92,7 +100,7 @@ final class LinkTimes {
 
     /** What the last round trip took beyond that. */
     long lastLagNanos() {
-        return Math.clamp(lastLagNanos, 0, LONGEST_LAG_NANOS);
+        return Math.clamp(lastLagNanos, 0, longestLagNanos());
     }
 
     /**
@@ -100,7 +108,17 @@ final class LinkTimes {
      * On a full machine most of that queue is in the kernel, where the replica cannot see it.
      */
     long lagNanos() {
-        return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, LONGEST_LAG_NANOS);
+        return Math.clamp(Math.min(earlierLagNanos, lastLagNanos), 0, longestLagNanos());
+    }
+
+    /** One of many links to a busy replica hears too seldom to know that the queue is still short. If all pinged to find out, it would not be. */
+    private long expectedLagNanos() {
+        return Math.max(lagNanos(), crowded ? spacingNanos / 2 : 0);
+    }
+
+    /** One call from each of 400 links is a longer queue than any that 90 can make. */
+    private long longestLagNanos() {
+        return Math.max(LONGEST_LAG_NANOS, SPACINGS_OF_LAG * spacingNanos);
     }
 
     /** What the last ping took if it was slow, and otherwise 0. */
@@ -112,7 +130,7 @@ final class LinkTimes {
     long silenceNanos(long nowNanos) {
         return waitingNanos == NOT_WAITING
                 ? 0
-                : Math.max(0, nowNanos - waitingNanos - Math.max(shortestNanos, roundTripNanos() + lagNanos()));
+                : Math.max(0, nowNanos - waitingNanos - Math.max(shortestNanos, roundTripNanos() + expectedLagNanos()));
     }
 
     /** The least that a new call would wait to be read, as far as is known. */
@@ -127,14 +145,16 @@ final class LinkTimes {
 
     boolean isQuiet(long nowNanos, boolean waitsElsewhere) {
         long sinceNanos = waitingNanos == NOT_WAITING ? heardNanos : waitingNanos;
-        return nowNanos - sinceNanos > Math.max(waitsElsewhere ? ELSEWHERE_NANOS + 2 * lagNanos() : 0, patienceNanos());
+        return (!oneOfMany || nowNanos - pingedNanos > SPACINGS_BETWEEN_PROBES * spacingNanos)
+                && nowNanos - sinceNanos
+                        > Math.max(waitsElsewhere ? ELSEWHERE_NANOS + 2 * expectedLagNanos() : 0, patienceNanos());
     }
 
     /** A ping behind a call that is only as late as the last ones would say nothing, and double the packets that make them late. */
     private long patienceNanos() {
         return Math.clamp(spacingNanos, PROBE_NANOS, ReplicaLink.DEAD_SILENCE_NANOS / 2)
                 + gatheringNanos
-                + 2 * lagNanos();
+                + 2 * expectedLagNanos();
     }
 
     /** A link that carries calls needs no routine ping, since each reply would bring a change of status. */

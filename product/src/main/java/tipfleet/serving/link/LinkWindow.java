@@ -10,10 +10,12 @@ import java.util.concurrent.TimeUnit;
  * @param size how many more the gateway may have sent
  * @param callsPerSecond the speed of the replica's loop
  * @param links how many links the replica's loop has, or 0 if it does not say
+ * @param busy whether its processor has little time to spare. If not, a lag is the network's or the gateway's, and fewer calls would not shorten it
+ * @param pauseMillis how long the link must wait before its next call: see {@link ImportPace}
  */
-record LinkWindow(int settled, int size, int callsPerSecond, HostLoad host, int links) {
+record LinkWindow(int settled, int size, int callsPerSecond, int links, boolean busy, int pauseMillis) {
     /** For release 0.6.0, which sets none. */
-    static final LinkWindow UNSET = new LinkWindow(0, 128, 0, HostLoad.EASY, 0);
+    static final LinkWindow UNSET = new LinkWindow(0, 128, 0, 0, false, 0);
 
     private static final int FEW_LINKS = 16;
     private static final long SPACING_PER_LINK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -22,21 +24,27 @@ record LinkWindow(int settled, int size, int callsPerSecond, HostLoad host, int 
     private static final long LONGEST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     static LinkWindow read(ByteBuf fields) {
-        // Release 0.7.0 ends the frame before the last two fields, and ignores them.
-        return new LinkWindow(
-                fields.readInt(),
-                fields.readInt(),
-                fields.readInt(),
-                fields.isReadable() ? HostLoad.of(fields.readByte()) : HostLoad.EASY,
-                fields.isReadable() ? fields.readInt() : 0);
+        int settled = fields.readInt();
+        int size = fields.readInt();
+        int speed = fields.readInt();
+        // Release 0.7.0 ends the frame here, and ignores the rest.
+        return fields.isReadable()
+                ? new LinkWindow(
+                        settled, size, speed, fields.readInt(), fields.readBoolean(), fields.readUnsignedShort())
+                : new LinkWindow(settled, size, speed, 0, false, 0);
     }
 
     /**
-     * How long a link waits before it pings or resends. When a replica stalls for a moment, all of its links do both together. With 90 links
+     * How long a link waits before it pings. When a replica stalls for a moment, all of its links do so together. With 90 links
      * and 10 ms, those packets alone make the next stall, and a longer one.
      */
     long spacingNanos() {
         return Math.min(links * SPACING_PER_LINK_NANOS, LONGEST_SPACING_NANOS);
+    }
+
+    /** One call from each of many links is a longer queue than their spacing, and each packet in it would be sent twice. */
+    long resendNanos() {
+        return Math.min(isOneOfMany() ? 3 * spacingNanos() : spacingNanos(), LONGEST_SPACING_NANOS);
     }
 
     boolean isOneOfMany() {
@@ -49,8 +57,9 @@ record LinkWindow(int settled, int size, int callsPerSecond, HostLoad host, int 
                 out.writeInt(settled)
                         .writeInt(size)
                         .writeInt(callsPerSecond)
-                        .writeByte(host.code)
-                        .writeInt(links),
+                        .writeInt(links)
+                        .writeBoolean(busy)
+                        .writeShort(pauseMillis),
                 start);
     }
 }

@@ -266,6 +266,9 @@ public final class ReplicaLink implements AutoCloseable {
             int start = LinkFrames.begin(out, LinkFrames.CLIENT);
             LinkFrames.end(out.writeBytes(namedClient.getAddress()), start);
         }
+        if (queue.reportsLag()) {
+            LinkFrames.end(out, LinkFrames.begin(out, LinkFrames.LAGGED));
+        }
         lastId += lastId + 1 == NOT_SENT ? 2 : 1;
         int start = LinkFrames.begin(out, setsWindows ? LinkFrames.TIMED : LinkFrames.CALL);
         if (setsWindows) {
@@ -485,9 +488,9 @@ public final class ReplicaLink implements AutoCloseable {
         }
 
         private void resize(LinkWindow window) {
-            queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+            queue.set(window, times.roundTripNanos(), times.lastLagNanos(), pacer.nowNanos());
             if (times.told(window) && channel != null) {
-                Transport.retransmitAfter(channel, window.spacingNanos());
+                Transport.retransmitAfter(channel, window.resendNanos());
             }
         }
 

@@ -35,6 +35,12 @@ final class SendQueue<T extends CallQueue.Entry> {
     /** The most that a lag shrinks or grows the window by in that time. */
     private static final double STEEPEST = 4;
 
+    /** A smaller window is steered more slowly in proportion. With 400 links a pause is 15 lags, and a 15th more of it ends all lag. */
+    private static final double SLOWING_UNDER_CALLS = 0.5;
+
+    /** The rest of a pause does not follow the last lag, or all links would close and open together. */
+    private static final double MOST_LAGS_OF_GAP = 4;
+
     private static final double LEAST_PART = 1 / 64.0;
 
     /** A link that pauses learns nothing of its lag. */
@@ -58,13 +64,15 @@ final class SendQueue<T extends CallQueue.Entry> {
     /** The least time between two calls. */
     private long gapNanos;
 
+    private long toldNanos;
     private long sentNanos;
     private int sent;
     private int bestCallsPerSecond;
 
     /** Calls that are on their way make no queue at the replica, so they come on top of its window. */
-    void set(LinkWindow given, long roundTripNanos, long lagNanos) {
+    void set(LinkWindow given, long roundTripNanos, long lagNanos, long nowNanos) {
         window = given;
+        toldNanos = nowNanos;
         this.lagNanos = lagNanos;
         bestCallsPerSecond = Math.max(bestCallsPerSecond, given.callsPerSecond());
         offered = given.size() + given.size() * roundTripNanos / WindowSizer.WORK_NANOS;
@@ -73,26 +81,18 @@ final class SendQueue<T extends CallQueue.Entry> {
 
     /** Call it every few milliseconds. */
     void expire(long nowNanos) {
-        boolean holdsBack = part < 1 && !waiting.isEmpty();
-        boolean isLong = switch (window.host()) {
-            case EASY -> false;
-            case BUSY -> lagNanos > LONG_LAG_NANOS || holdsBack;
-            case BEHIND -> true;
-        };
+        boolean holdsBack = (part < 1 || window.pauseMillis() > 0) && !waiting.isEmpty();
+        boolean isLong = window.busy() && (lagNanos > LONG_LAG_NANOS || holdsBack);
         waiting.expire(nowNanos, Math.min(2 * lagNanos, LONG_WAIT_NANOS - WindowSizer.WORK_NANOS), isLong);
         double steps = Math.clamp((nowNanos - steeredNanos) / STEERING_NANOS, 0, 1);
         usedCalls = Math.max(unsettled(), usedCalls * (1 - steps));
         if (part < 1 || waiting.isOverloaded()) {
-            double change = switch (window.host()) {
-                case EASY -> STEEPEST;
-                case BUSY -> Math.clamp(TARGET_LAG_NANOS / lagNanos, 1 / STEEPEST, STEEPEST);
-                // Twice as fast as it can grow, so the replica settles at being late for at most a third of the time.
-                case BEHIND -> 1 / (STEEPEST * STEEPEST);
-            };
+            double change = window.busy() ? Math.clamp(TARGET_LAG_NANOS / lagNanos, 1 / STEEPEST, STEEPEST) : STEEPEST;
             // Shrinking room that is not in use would change nothing for seconds.
             double from =
                     change < 1 && waiting.isOverloaded() ? Math.min(part, Math.max(1, usedCalls) / offered) : part;
-            part = Math.clamp(from * Math.pow(change, steps), LEAST_PART, 1);
+            part = Math.clamp(
+                    from * Math.pow(change, steps * Math.min(1, offered * from / SLOWING_UNDER_CALLS)), LEAST_PART, 1);
             resize();
         }
         steeredNanos = nowNanos;
@@ -103,7 +103,10 @@ final class SendQueue<T extends CallQueue.Entry> {
         double excess = Math.max(1, lagNanos / USUAL_LAG_NANOS);
         double calls = offered * part;
         size = Math.max(1, Math.round(Math.min(calls, offered / (excess * excess))));
-        gapNanos = calls < 1 ? Math.min((long) (lagNanos / calls), LONGEST_GAP_NANOS) : 0;
+        double lags = Math.min(1 / calls, MOST_LAGS_OF_GAP);
+        gapNanos = calls < 1
+                ? Math.min((long) (lags * lagNanos + (1 / calls - lags) * TARGET_LAG_NANOS), LONGEST_GAP_NANOS)
+                : 0;
     }
 
     /** For a replica that sets no window. */
@@ -113,7 +116,7 @@ final class SendQueue<T extends CallQueue.Entry> {
 
     /** The connection has ended. */
     void reset() {
-        set(LinkWindow.UNSET, 0, 0);
+        set(LinkWindow.UNSET, 0, 0, 0);
         sent = 0;
         bestCallsPerSecond = 0;
     }
@@ -143,8 +146,13 @@ final class SendQueue<T extends CallQueue.Entry> {
         return window.isOneOfMany() ? LinkTimes.SPACINGS_BETWEEN_PINGS * window.spacingNanos() : 0;
     }
 
+    /** Whether the replica must be told of the lag. It cannot see the queue in its own kernel, where its blocks wait too. */
+    boolean reportsLag() {
+        return window.links() > 0 && lagNanos > USUAL_LAG_NANOS;
+    }
+
     long leastHedgeDelayNanos() {
-        return window.host() == HostLoad.EASY ? 0 : window.spacingNanos();
+        return window.busy() ? window.spacingNanos() : 0;
     }
 
     int bestCallsPerSecond() {
@@ -156,7 +164,9 @@ final class SendQueue<T extends CallQueue.Entry> {
     }
 
     private boolean isPausing(long nowNanos) {
-        return gapNanos > 0 && nowNanos - sentNanos < gapNanos;
+        return (gapNanos > 0 && nowNanos - sentNanos < gapNanos)
+                || (window.pauseMillis() > 0
+                        && nowNanos - toldNanos < TimeUnit.MILLISECONDS.toNanos(window.pauseMillis()));
     }
 
     private int unsettled() {

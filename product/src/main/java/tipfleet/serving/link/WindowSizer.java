@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import tipfleet.serving.admission.ImportState;
 
 /**
  * Measures how fast one of a replica's event loops gets through its gateways' calls, and shares out that much room among their
@@ -29,6 +30,7 @@ final class WindowSizer {
     private static final int FEWEST_CALLS = 16;
 
     private final LongSupplier clock;
+    private final ImportPace pace;
     private final List<Account> accounts = new ArrayList<>();
     private int unsettled;
     private long countedNanos;
@@ -41,6 +43,7 @@ final class WindowSizer {
     WindowSizer(LongSupplier nanoClock) {
         clock = nanoClock;
         halvedNanos = clock.getAsLong();
+        pace = new ImportPace(halvedNanos);
     }
 
     Account open() {
@@ -65,11 +68,22 @@ final class WindowSizer {
     final class Account {
         private int settled;
         private double ownCalls;
+        private long turnNanos = clock.getAsLong();
 
         void received() {
+            long nowNanos = clock.getAsLong();
+            turnNanos = pace.book(nowNanos);
             if (unsettled++ == 0) {
-                countedNanos = clock.getAsLong();
+                countedNanos = nowNanos;
             }
+        }
+
+        void lagged() {
+            pace.lagged();
+        }
+
+        boolean mostLinksLag() {
+            return pace.mostLinksLag();
         }
 
         void settle() {
@@ -87,19 +101,23 @@ final class WindowSizer {
         }
 
         /** A link gets room by how much it has used, but never under an equal part, so that a quiet one can grow. */
-        LinkWindow window(HostLoad host) {
+        LinkWindow window(boolean busy, ImportState imports) {
+            long nowNanos = clock.getAsLong();
+            pace.update(busy, imports, nowNanos);
             if (unsettled > 0) {
                 countBusyTime();
             }
             double part = Math.max(ownCalls / calls, 1.0 / accounts.size());
             double perNano = calls / busyNanos;
-            int burst = Math.clamp((long) (part * perNano * BURSTS_NANOS), 1, BURST);
+            double ownPerNano = part * Math.min(perNano, pace.callsPerNano());
+            int burst = Math.clamp((long) (ownPerNano * BURSTS_NANOS), 1, BURST);
             return new LinkWindow(
                     settled,
-                    Math.max(burst, (int) (part * perNano * WORK_NANOS)),
+                    Math.max(burst, (int) (ownPerNano * WORK_NANOS)),
                     (int) (perNano * 1e9),
-                    host,
-                    accounts.size());
+                    accounts.size(),
+                    busy,
+                    (int) TimeUnit.NANOSECONDS.toMillis(pace.pauseNanos(turnNanos, nowNanos)));
         }
 
         /** All its calls must have been settled. */

@@ -2,6 +2,7 @@ package tipfleet.serving.replica;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Chain;
@@ -64,12 +66,18 @@ final class Importer implements AutoCloseable {
             return head != null && (holdings == null || holdings.newest() < head.order());
         }
 
-        /** Whether a staged block is missing, or one below the head. */
-        boolean lacksBranch(Predicate<Hash> stored) {
+        /** The staged blocks and those of the head's branch that are not stored. */
+        Set<Hash> missing(Predicate<Hash> stored) {
             return Stream.concat(
                             chain.staged().stream().map(entry -> entry.block().hash()),
                             chain.headBranch().stream().map(Registered::hash))
-                    .anyMatch(hash -> !chain.isHead(hash) && !stored.test(hash));
+                    .filter(stored.negate())
+                    .collect(Collectors.toSet());
+        }
+
+        /** Whether a staged block is missing, or one below the head. */
+        boolean lacksBranch(Predicate<Hash> stored) {
+            return !missing(stored).stream().allMatch(chain::isHead);
         }
 
         boolean lacksTip() {

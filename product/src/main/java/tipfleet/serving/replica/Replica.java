@@ -234,6 +234,7 @@ final class Replica implements AutoCloseable {
         if (progress.holdings() != null) {
             source.importsFirst.setHeld(progress.holdings().newest());
         }
+        source.importsFirst.setMissing(progress.missing(store::has));
         source.importsFirst.setLacking(Lack.TIP, progress.lacksTip());
         source.importsFirst.setLacking(Lack.BRANCH, progress.lacksBranch(store::has));
         source.importsFirst.setLacking(Lack.HEAD, progress.lacksHead());

@@ -10,18 +10,23 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.testing.KnownIssue;
 
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
     private final EventLoop loop = loops.next();
     private volatile double cores = 1;
-    private volatile long skippedNanos;
+    private final AtomicLong skippedNanos = new AtomicLong();
     private final ImportsFirst importsFirst =
-            new ImportsFirst(() -> cores, List.of(loop), () -> System.nanoTime() + skippedNanos);
+            new ImportsFirst(() -> cores, List.of(loop), () -> System.nanoTime() + skippedNanos.get());
 
     @AfterEach
     void stop() {
@@ -82,15 +87,65 @@ class ImportsFirstTest {
         importsFirst.setLacking(Lack.HEAD, true);
         await().until(() -> sleeps(thread));
         assertThat(shareOf(thread)).isLessThan(cores * Lack.HEAD.share + 0.1);
-        assertThat(importsFirst.isFarBehind()).isTrue();
 
-        skippedNanos = TimeUnit.SECONDS.toNanos(30);
+        skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
         await().until(() -> !sleeps(thread));
-        assertThat(importsFirst.isFarBehind()).isFalse();
 
         importsFirst.setHeld(1);
         importsFirst.setLacking(Lack.HEAD, true);
         await().until(() -> sleeps(thread));
+    }
+
+    @Test
+    void replicaIsLateOnceItHasStoredNothingForASecondOrOthersWaitForIt() {
+        assertThat(importsFirst.state()).isEqualTo(ImportState.CURRENT);
+        for (int forked = 7; forked > 0; forked--) {
+            miss(forked);
+            assertThat(importsFirst.state()).isEqualTo(ImportState.GAINING);
+            skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
+        }
+        skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
+        assertThat(importsFirst.state()).as("with a block that nobody supplies").isEqualTo(ImportState.CURRENT);
+
+        miss(0);
+        miss(1);
+        importsFirst.setLacking(Lack.TIP, true);
+        importsFirst.overloaded(System.nanoTime() + skippedNanos.get());
+        assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
+    }
+
+    @Test
+    void replicaIsLateIfAFastLedgerOutrunsIt() {
+        importsFirst.setLacking(Lack.HEAD, true);
+        miss(20);
+        skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+
+        miss(19);
+
+        assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
+    }
+
+    /** A round of refusals pays only when it ends, since sleeps inside it would make those refusals later still. */
+    @Test
+    void loopGivesWayToAChosenBlockDuringALongRoundOfRefusals() throws Exception {
+        importsFirst.setLacking(Lack.TIP, true);
+
+        long sleeps = loop.submit(() -> {
+                    long before = sleepsOf(Thread.currentThread());
+                    for (int refusal = 0; refusal < 400; refusal++) {
+                        work();
+                    }
+                    return sleepsOf(Thread.currentThread()) - before;
+                })
+                .get();
+
+        KnownIssue.shows(() -> assertThat(sleeps).isPositive());
+    }
+
+    private void miss(int blocks) {
+        importsFirst.setMissing(
+                IntStream.range(0, blocks).mapToObj(i -> new Hash(i, 0, 0, 0)).collect(Collectors.toSet()));
     }
 
     private static boolean sleeps(Thread thread) throws InterruptedException {

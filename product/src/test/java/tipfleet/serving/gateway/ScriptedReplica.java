@@ -64,6 +64,7 @@ final class ScriptedReplica implements AutoCloseable {
 
     final String name;
     final AtomicInteger calls = new AtomicInteger();
+    final AtomicInteger linksOpened = new AtomicInteger();
     final List<Kept> kept = new CopyOnWriteArrayList<>();
     final QueryServer server;
     volatile Mood mood = Mood.ANSWERING;
@@ -95,6 +96,7 @@ final class ScriptedReplica implements AutoCloseable {
 
             @Override
             public void take(Channel channel, HttpRequest request, Backend backend) {
+                linksOpened.incrementAndGet();
                 links.add(channel);
                 channel.closeFuture().addListener(_ -> links.remove(channel));
                 upgrade.take(channel, request, backend);

@@ -77,7 +77,7 @@ class LinkTimesTest {
     void oneOfNinetyLinksSendsNoPingInAShortStallNorAfterIt() {
         var times = new LinkTimes();
         ping(times, 0, MILLISECOND);
-        times.told(new LinkWindow(0, 1, 0, HostLoad.EASY, 90));
+        times.told(new LinkWindow(0, 1, 0, 90, false, 0));
         times.sentCalls(0, 100 * MILLISECOND);
         times.awaitReply(100 * MILLISECOND);
 
@@ -91,7 +91,7 @@ class LinkTimesTest {
     void slowRepliesOnANewLinkAreLagUnlessTheyAllTakeTheSameTime() {
         var full = new LinkTimes();
         var far = new LinkTimes();
-        var busy = new LinkWindow(0, 1, 0, HostLoad.BUSY, 90);
+        var busy = new LinkWindow(0, 1, 0, 90, true, 0);
         full.told(busy);
         far.told(busy);
         for (int i = 0; i < 5; i++) {
@@ -103,6 +103,22 @@ class LinkTimesTest {
         assertThat(full.lagNanos()).isEqualTo(300 * MILLISECOND);
         assertThat(far.roundTripNanos()).isEqualTo(80 * MILLISECOND);
         assertThat(far.lagNanos()).isZero();
+    }
+
+    @Test
+    void slowCallsOnManyLinksDoNotFillTheirReplicaWithPings() {
+        var link = new LinkTimes();
+        link.told(new LinkWindow(0, 1, 0, 90, false, 0));
+
+        int pings = 0;
+        for (long now = SECOND; now < 11 * SECOND; now += 10 * MILLISECOND) {
+            if (link.isQuiet(now, true)) {
+                ping(link, now, MILLISECOND);
+                pings++;
+            }
+        }
+
+        assertThat(90 * pings / 10).as("pings a second from all links").isBetween(100, 200);
     }
 
     /** Returns when the reply came. */

@@ -16,25 +16,19 @@ class SendQueueTest {
     private int sent;
 
     @Test
-    void replicaThatIsLateWithABlockGetsFewCallsUntilItHasCaughtUp() {
-        assertThat(roomAfter(3, HostLoad.BEHIND, 0)).isLessThan(OFFERED / 10);
-        assertThat(roomAfter(5, HostLoad.BUSY, 0)).isEqualTo(OFFERED);
-    }
-
-    @Test
     void lagIsAnOverloadOnlyOnABusyHost() {
-        assertThat(roomAfter(10, HostLoad.EASY, 100)).isEqualTo(OFFERED);
-        assertThat(roomAfter(10, HostLoad.BUSY, 100)).isLessThan(OFFERED / 10);
+        assertThat(roomAfter(10, false, 100)).isEqualTo(OFFERED);
+        assertThat(roomAfter(10, true, 100)).isLessThan(OFFERED / 10);
     }
 
     @Test
     void windowOfTheLastReleaseIsReadAsThatOfAnEasyHost() {
-        assertThat(LinkWindow.read(Unpooled.copyInt(1, 2, 3))).isEqualTo(new LinkWindow(1, 2, 3, HostLoad.EASY, 0));
+        assertThat(LinkWindow.read(Unpooled.copyInt(1, 2, 3))).isEqualTo(new LinkWindow(1, 2, 3, 0, false, 0));
     }
 
-    private int roomAfter(int seconds, HostLoad host, int lagMillis) {
+    private int roomAfter(int seconds, boolean busy, int lagMillis) {
         int settled = sent;
-        queue.set(new LinkWindow(settled, OFFERED, 0, host, 1), 0, lagMillis * MILLISECOND);
+        queue.set(new LinkWindow(settled, OFFERED, 0, 1, busy, 0), 0, lagMillis * MILLISECOND, nowNanos);
         for (long end = nowNanos + seconds * SECOND; nowNanos < end; nowNanos += 10 * MILLISECOND) {
             queue.expire(nowNanos);
         }

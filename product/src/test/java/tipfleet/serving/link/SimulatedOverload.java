@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import tipfleet.serving.admission.CallQueue;
+import tipfleet.serving.admission.ImportState;
 import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.query.CostClass;
 
@@ -105,11 +106,11 @@ final class SimulatedOverload {
         private final Queue<Request> read = new ArrayDeque<>();
         private double allowance;
         private int worked;
-        private HostLoad load = HostLoad.EASY;
+        private boolean busy;
 
         private void work() {
             if (nowMillis % 2000 == 0) {
-                load = worked > 0.8 * 2000 * speed ? HostLoad.BUSY : HostLoad.EASY;
+                busy = worked > 0.8 * 2000 * speed;
                 worked = 0;
             }
             if ((nowMillis + phase) % 100 >= runsMillis) {
@@ -144,7 +145,7 @@ final class SimulatedOverload {
             times.beginPing(0, -2L * oneWayMillis * MILLISECOND);
             times.heard(0);
             times.endPing();
-            told(account.window(replica.load));
+            told(account.window(replica.busy, ImportState.CURRENT));
         }
 
         void send(Request request) {
@@ -157,7 +158,7 @@ final class SimulatedOverload {
 
         void answer(Request request) {
             account.settle();
-            LinkWindow window = account.window(replica.load);
+            LinkWindow window = account.window(replica.busy, ImportState.CURRENT);
             carry(() -> {
                 request.waitMillis = nowMillis - request.arrivedMillis;
                 request.answered = true;
@@ -169,7 +170,7 @@ final class SimulatedOverload {
 
         private void told(LinkWindow window) {
             times.told(window);
-            queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+            queue.set(window, times.roundTripNanos(), times.lastLagNanos(), nowNanos());
             release();
         }
 

@@ -71,7 +71,18 @@ class SimulatedOverloadTest {
 
     /** The loads are up to two thirds of what the core could carry. From 90 links on, one call on each is over 150 ms of work. */
     @ParameterizedTest
-    @CsvSource({"12,0,330", "90,0,260", "90,0,310", "90,0.33,135", "90,0.33,190", "200,0,185", "200,0,230", "200,0,280"
+    @CsvSource({
+        "12,0,330",
+        "90,0,260",
+        "90,0,310",
+        "90,0.33,135",
+        "90,0.33,190",
+        "200,0,185",
+        "200,0,230",
+        "200,0,280",
+        "400,0,185",
+        "400,0,230",
+        "400,0,280"
     })
     void aSmallHostLeavesItsOverloadThoughClientsAskAgain(int links, double importShare, int usual) {
         for (long seed = 0; seed < 3; seed++) {
@@ -93,6 +104,29 @@ class SimulatedOverloadTest {
             host.stall(4);
             host.run(4 + 30, usual);
             assertCalm(host, usual, "30 s after a stall");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,0.65", "12,0.65", "90,0.33", "90,0.65", "400,0.33"})
+    void aSurgeLeavesImportsTheirTime(int links, double importShare) {
+        for (long seed = 0; seed < 3; seed++) {
+            var host = new SimulatedSmallHost(seed, links, 0);
+            host.offerBlocks(importShare);
+            host.run(9, 50);
+            host.answeredAfterMillis.clear();
+
+            host.run(30, 1500);
+
+            for (int i = 1; i < host.storedMillis.size(); i++) {
+                assertThat(host.storedMillis.get(i) - host.storedMillis.get(i - 1))
+                        .as("the time between two blocks")
+                        .isLessThan(4000);
+            }
+            assertThat(host.missingBlocks()).isLessThanOrEqualTo(2);
+            assertThat(host.answeredAfterMillis.size() / 30.0)
+                    .as("answers a second, where a whole core gives 530")
+                    .isGreaterThan(0.6 * 530 * (1 - importShare));
         }
     }
 

@@ -1,6 +1,7 @@
 package tipfleet.serving.link;
 
 import java.net.InetAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -10,7 +11,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.CallQueue;
+import tipfleet.serving.admission.ImportsFirst;
 import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.query.CostClass;
 
@@ -31,6 +34,9 @@ final class SimulatedSmallHost {
     /** Of the attempts that were answered, whether or not their clients still needed that. */
     final List<Long> answeredAfterMillis = new ArrayList<>();
 
+    /** When each block of {@link #offerBlocks} was stored. */
+    final List<Long> storedMillis = new ArrayList<>();
+
     private record Event(long dueNanos, long order, Runnable action) {}
 
     private final Queue<Event> events =
@@ -38,12 +44,17 @@ final class SimulatedSmallHost {
     private final SplittableRandom random;
     private final WindowSizer windows = new WindowSizer(() -> this.nowNanos);
     private final List<Link> links;
+    private final ArrayDeque<Long> idleNanosByStep = new ArrayDeque<>();
+    private final ImportsFirst importsFirst = new ImportsFirst(() -> 1, List.of(), () -> this.nowNanos);
+    private final Queue<Hash> missing = new ArrayDeque<>();
     private final long importNanos;
+    private long importedNanos;
     private long scheduled;
     private long nowNanos;
     private long busyUntilNanos;
     private long idleNanos;
     private boolean busy;
+    private boolean busyNow;
 
     /** An import takes half of the core while it runs, and comes every 2 s. */
     SimulatedSmallHost(long seed, int linkCount, double importShare) {
@@ -69,14 +80,46 @@ final class SimulatedSmallHost {
         return requests;
     }
 
+    /** From now on a block comes every 2 s, and needs that share of the core. Beside queries and their packets, an import gets a quarter. */
+    void offerBlocks(double share) {
+        offerBlock();
+        importFor((long) (2 * SECOND * share));
+    }
+
+    private void offerBlock() {
+        missing.add(new Hash(nowNanos, 0, 0, 0));
+        importsFirst.setMissing(Set.copyOf(missing));
+        after(2 * SECOND, this::offerBlock);
+    }
+
+    private void importFor(long blockNanos) {
+        after(MILLISECOND, () -> importFor(blockNanos));
+        if (!missing.isEmpty()) {
+            long gotNanos = busyUntilNanos > nowNanos ? MILLISECOND / 4 : MILLISECOND;
+            work(gotNanos - 1, () -> {});
+            importedNanos += gotNanos;
+        }
+        if (importedNanos >= blockNanos) {
+            importedNanos = 0;
+            missing.remove();
+            importsFirst.setMissing(Set.copyOf(missing));
+            storedMillis.add(nowNanos / MILLISECOND);
+        }
+    }
+
+    int missingBlocks() {
+        return missing.size();
+    }
+
     void stall(int seconds) {
         busyUntilNanos = Math.max(nowNanos, busyUntilNanos) + seconds * SECOND;
     }
 
     private void measureIdleTime() {
-        busy = nowNanos > 0 && idleNanos < 0.2 * 2 * SECOND;
-        idleNanos = 0;
-        after(2 * SECOND, this::measureIdleTime);
+        busyNow = !idleNanosByStep.isEmpty() && idleNanos - idleNanosByStep.getLast() < 0.2 * SECOND / 4;
+        idleNanosByStep.add(idleNanos);
+        busy = idleNanosByStep.size() > 8 && idleNanos - idleNanosByStep.remove() < 0.2 * 2 * SECOND;
+        after(SECOND / 4, this::measureIdleTime);
     }
 
     private void after(long nanos, Runnable action) {
@@ -178,7 +221,13 @@ final class SimulatedSmallHost {
             queue.sent(nowNanos);
             times.sentCalls(id, nowNanos);
             times.awaitReply(nowNanos);
-            work(PACKET_NANOS, account::received);
+            boolean lagged = queue.reportsLag();
+            work(PACKET_NANOS, () -> {
+                if (lagged) {
+                    account.lagged();
+                }
+                account.received();
+            });
             work(QUERY_NANOS, () -> serve(attempt, id));
         }
 
@@ -203,12 +252,12 @@ final class SimulatedSmallHost {
         }
 
         private void reply(Runnable read) {
-            LinkWindow window = account.window(busy ? HostLoad.BUSY : HostLoad.EASY);
+            LinkWindow window = account.window(busy || (account.mostLinksLag() && busyNow), importsFirst.state());
             work(PACKET_NANOS, () -> {
                 times.heard(nowNanos);
                 read.run();
                 times.told(window);
-                queue.set(window, times.roundTripNanos(), times.lastLagNanos());
+                queue.set(window, times.roundTripNanos(), times.lastLagNanos(), nowNanos);
                 release();
             });
         }
