@@ -83,3 +83,4 @@
 - [A burst was split when its blocks shared requests](shared-request-splits-burst.md)
 - [A feed that could take no post vouched for the publisher's silence](deaf-feed-vouches-for-silence.md)
 - [A fork that got a 409, or met a restart, raised no warning](rejected-fork-is-silent.md)
+- [A return by rewind lowered the marks, or waited for the next block](return-lowers-marks.md)

@@ -6,6 +6,6 @@ The first was a known issue of 0.7.0. A model that tested rewinds found the seco
 
 **Fix.** A rewind's entry in the lineage keeps the tip that it left, with its marks. The next rewind may end there on a publisher's word, if the marks come out the same. That tip has no served descendant, so nothing steps back.
 
-**What stays.** A return to a lower block of that branch, or to the branch of an earlier rewind, is followed with its next new block, which inherits the fork point's marks. Those are lower, and never false.
+That left [the middle of a branch, and earlier rewinds](return-lowers-marks.md).
 
 **Tests.** `RewindTest.aReturnToExactlyTheOldTipIsFollowedAndToNoBlockBelowIt` and the next, `DeepForkIT.aReturnToExactlyTheOldTipEndsALostLedgerThatOutlastedARestore`, and `FollowerRewindIT.aReturnToALongBranchThatWasServedIsFollowed`.

@@ -156,6 +156,33 @@ class DeepForkIT {
         assertRight(fleet.publishBranch(ledger, left, 1));
     }
 
+    @Test
+    void aReturnToTheMiddleOfABranchOrToAnEarlierRewindsTipHasTheMarksThatWerePublished() throws Exception {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == 2);
+        Block safe = fleet.publishBranch(ledger, shared, 4);
+        Block middle = ledger.after(safe);
+        fleet.offer("?wait=tip&safe=" + safe.height(), middle);
+        Block left = ledger.after(fleet.publishBranch(ledger, middle, 20));
+        fleet.offer("?wait=tip&safe=" + left.parent().height(), left);
+        publish(shared, grow(shared, 27));
+
+        Block sibling = ledger.after(left.ancestor(3));
+        returnByRewind(sibling);
+        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash")).isEqualTo(safe.hash());
+
+        publish(shared, grow(shared, 28));
+        returnByRewind(left);
+        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash")).isEqualTo(left.parent().hash());
+    }
+
+    private void returnByRewind(Block end) {
+        Http view = UpFleet.eventually(() -> Http.send(fleet.authorized(fleet.feed(), "/v1/ledger")), reply -> reply.status() == 200);
+        fleet.offer("?rewind=true&current=true&wait=tip&after=" + view.at("/head/hash") + "&afterOrder=" + view.at("/headOrder"), end);
+        assertRight(end);
+    }
+
     private BackgroundLoop noteRefusals(String node, Set<String> codes) {
         fleet.query(node, "/v1/tip");
         return new BackgroundLoop(node, () -> {

@@ -160,7 +160,8 @@ final class DeepBlocks {
             if (chain.findStaged(block.hash()) != null || chain.find(block.hash()) != null) {
                 return chain.finalityOf(block.hash());
             }
-            Finality served = chain.marksOfLeftTip(block.hash());
+            Finality asTip = chain.marksOfLeftTip(block.hash());
+            Finality served = asTip == null ? chain.servedMarks().of(block) : asTip;
             if (served != null) {
                 return served;
             }

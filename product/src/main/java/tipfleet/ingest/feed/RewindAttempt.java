@@ -120,7 +120,13 @@ final class RewindAttempt {
         }
         Verdict verdict = ask(new FromFeed.Register(end, checked.marked(), request));
         return switch (verdict) {
-            case REGISTERED, KNOWN -> true;
+            case REGISTERED -> true;
+            case KNOWN -> {
+                if (!isDone(registrar.lastKnown())) {
+                    throw PostRefusals.of(Verdict.FORK_TOO_DEEP, end, chain);
+                }
+                yield true;
+            }
             case TOO_FAR_AHEAD -> false;
             case FORK_TOO_DEEP -> {
                 ApiException refusal = PostRefusals.needsOperator(chain, end, checked.marked(), request);

@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -67,7 +68,8 @@ public record Chain(
         @Nullable ImportedPast past,
         @Nullable Rewind rewind,
         @Nullable RewindPermit rewindPermit,
-        @Nullable LedgerStatus headAlarm) {
+        @Nullable LedgerStatus headAlarm,
+        ServedMarks servedMarks) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -101,6 +103,7 @@ public record Chain(
         lineage = List.copyOf(lineage);
         restores = List.copyOf(restores);
         dropped = List.copyOf(dropped);
+        servedMarks = Objects.requireNonNullElse(servedMarks, ServedMarks.NONE);
     }
 
     /** A chain with no alarm. */
@@ -140,7 +143,8 @@ public record Chain(
                 past,
                 rewind,
                 rewindPermit,
-                null);
+                null,
+                ServedMarks.NONE);
     }
 
     /** A chain that has dropped nothing, and has no lineage. */
@@ -194,25 +198,35 @@ public record Chain(
                 .toList();
     }
 
-    /** The marks that the tip which the last rewind left was served with, if it is that block. */
+    /** The marks that a tip was served with, if a rewind has left it and none has come back over it. So no descendant has been served. */
     public @Nullable Finality marksOfLeftTip(Hash block) {
-        Rewound.LeftTip left = rewinds().isEmpty() ? null : rewinds().getLast().left();
-        return left != null && left.block().equals(block) ? left.marks() : null;
+        return rewinds().reversed().stream()
+                .filter(rewound -> rewound.hasLeft(block) && !servedMarks.revived().contains(block))
+                .findFirst()
+                .map(rewound -> Objects.requireNonNull(rewound.left()).marks())
+                .orElse(null);
     }
 
-    /**
-     * Whether a rewind may end on a block that has been served. It may on the tip that the last one left, which has no served descendant, if
-     * that would get the same marks again.
-     */
+    /** Whether a rewind may end on a block that has been served, as far as that can be told without tracing its branch. */
     public boolean canRewindBackTo(Hash block) {
+        long lowestBase = Long.MAX_VALUE;
+        for (Rewound rewound : rewinds().reversed()) {
+            lowestBase = Math.min(lowestBase, rewound.base().block().height());
+            if (rewound.hasLeft(block)) {
+                return canRewindBackTo(block, lowestBase);
+            }
+        }
+        return false;
+    }
+
+    /** A rewind from a base of that height may end on a tip that another has left, if that would get the same marks again. */
+    boolean canRewindBackTo(Hash block, long baseHeight) {
         Finality first = marksOfLeftTip(block);
         if (first == null || tip == null) {
             return false;
         }
-        Finality base =
-                tip.finality().rewoundTo(rewinds().getLast().base().block().height(), first);
-        return first.equals(
-                first.inheriting(base).finalizedAtLeast(base.finalized()).with(past));
+        Finality base = tip.finality().rewoundTo(baseHeight, first);
+        return first.equals(first.inheriting(base).finalizedAtLeast(base.finalized()).with(past));
     }
 
     /** Whether that entry of the settled log is a block that a rewind gave up. */

@@ -38,6 +38,7 @@ final class ChainDraft {
     private @Nullable Rewind rewind;
     private @Nullable RewindPermit rewindPermit;
     private @Nullable LedgerStatus headAlarm;
+    private ServedMarks servedMarks;
 
     ChainDraft(Chain chain) {
         before = chain;
@@ -59,6 +60,7 @@ final class ChainDraft {
         rewind = chain.rewind();
         rewindPermit = chain.rewindPermit();
         headAlarm = chain.headAlarm();
+        servedMarks = chain.servedMarks();
     }
 
     Chain build() {
@@ -80,7 +82,8 @@ final class ChainDraft {
                 past,
                 rewind,
                 rewindPermit,
-                headAlarm);
+                headAlarm,
+                servedMarks);
     }
 
     Chain apply(ChainEvent event) {
@@ -123,6 +126,7 @@ final class ChainDraft {
         Rewound.LeftTip left = level < FeatureLevel.TWO
                 ? null
                 : new Rewound.LeftTip(tip.block().hash(), tip.finality());
+        servedMarks = servedMarks.leaving(tip.block().hash(), before.rewinds());
         settledCount = kept.count();
         logHash = kept.hash();
         recentSettled = new ArrayList<>(kept.recent());
@@ -157,6 +161,7 @@ final class ChainDraft {
             Finality marks = block.equals(crossing.end()) ? crossing.marks().inheriting(inherited) : inherited;
             blocks.add(new Registered(block, skipped ? before.headOrder() : version, false, skipped, marks, null));
         }
+        servedMarks = servedMarks.crossing(line, before);
         dropped = dropped.stream()
                 .filter(entry -> line.stream().noneMatch(entry::is))
                 .toList();
@@ -276,6 +281,9 @@ final class ChainDraft {
         blocks.clear();
         for (Registered entry : before.blocks()) {
             boolean onBranch = branch.contains(entry);
+            if (onBranch && !entry.served() && level >= FeatureLevel.TWO) {
+                servedMarks = servedMarks.with(entry.block(), entry.finality(), before.finalityOf(entry.block().parent()), tip);
+            }
             if (survivors.contains(entry.hash())) {
                 boolean mayReturn = level >= FeatureLevel.ONE && entry.equals(next);
                 blocks.add(onBranch ? entry.asServed(mayReturn ? marks : null) : entry);

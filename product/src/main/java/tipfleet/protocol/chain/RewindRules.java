@@ -19,7 +19,7 @@ public final class RewindRules {
         Tip tip = chain.tip();
         if (running != null) {
             return running.end().equals(end) ? Verdict.KNOWN : Verdict.HEAD_MOVED;
-        } else if (chain.served().contains(end) && !(terms.current() && chain.canRewindBackTo(end.hash()))) {
+        } else if ((chain.served().contains(end) || chain.marksOfLeftTip(end.hash()) != null) && !(terms.current() && chain.canRewindBackTo(end.hash(), request.base().height()))) {
             return Verdict.KNOWN;
         } else if (tip == null || !namesHead(chain, terms)) {
             return Verdict.HEAD_MOVED;

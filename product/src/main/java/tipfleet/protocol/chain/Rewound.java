@@ -23,6 +23,10 @@ public record Rewound(
     /** The old branch's tip, and the marks that it was served with. */
     public record LeftTip(Hash block, Finality marks) {}
 
+    boolean hasLeft(Hash tip) {
+        return left != null && left.block().equals(tip);
+    }
+
     public long firstAbandoned() {
         return base.sequence() + 1;
     }

@@ -107,6 +107,39 @@ class RewindTest extends PostedLog {
     }
 
     @Test
+    void theTipThatAnEarlierRewindLeftCanReturnUntilOneOfItsDescendantsIsServed() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(30);
+        List<BlockInfo> left = old.subList(6, 30);
+        rewindTo(line(old.get(5), 25));
+        rewindTo(line(old.get(5), 26));
+
+        assertThat(rewindTo(left)).containsExactly(old.getLast().hash());
+        rewindTo(line(old.get(5), 27));
+        assertThat(chain().canRewindBackTo(old.getLast().hash())).isTrue();
+
+        rewindTo(Stream.concat(left.stream(), line(old.getLast(), 1).stream()).toList());
+        rewindTo(line(old.get(5), 28));
+        assertThat(chain().canRewindBackTo(old.getLast().hash())).isFalse();
+        assertThat(apply(request(left, returning()))).isEqualTo(Verdict.KNOWN);
+    }
+
+    @Test
+    void theMarksOfServedBlocksAreKeptAsFarAsARewindNeedsNoOperator() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> marked = line(serveLine(3).getLast(), 300);
+        marked.forEach(block -> serve(block, marks(block.height(), Math.max(0, block.height() - 100))));
+
+        assertThat(marked.subList(200, 300)).allMatch(block -> chain().servedMarks().of(block).safe() == block.height());
+        assertThat(chain().servedMarks().changes()).hasSize(100);
+    }
+
+    private List<Hash> rewindTo(List<BlockInfo> branch) {
+        assertThat(apply(request(branch, returning()))).isEqualTo(Verdict.REGISTERED);
+        return cross();
+    }
+
+    @Test
     void theOldTipDoesNotReturnWithOtherMarks() {
         state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
         List<BlockInfo> old = serveLine(30);
