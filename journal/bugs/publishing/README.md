@@ -84,3 +84,8 @@
 - [A feed that could take no post vouched for the publisher's silence](deaf-feed-vouches-for-silence.md)
 - [A fork that got a 409, or met a restart, raised no warning](rejected-fork-is-silent.md)
 - [A return by rewind lowered the marks, or waited for the next block](return-lowers-marks.md)
+- [A late block of the old branch ended a lost ledger](late-post-ends-loss.md)
+- [A post that was cut off in mid-body held a fork for 19 s or more](half-sent-post-holds-fork.md)
+- [A deep block that did not fit its parent was stored, and spoiled its branch](misfit-deep-block-is-stored.md)
+- [An archive that failed now and then kept a rewind's check from ending](flaky-archive-restarts-check.md)
+- [The tip stood though a block had two copies](second-copy-out-of-reach.md)

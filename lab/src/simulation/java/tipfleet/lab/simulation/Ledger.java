@@ -262,7 +262,7 @@ final class Ledger {
                 List.of(),
                 world.raft.chain().level() < FeatureLevel.TWO
                         ? null
-                        : new PostNews(acceptedAgeNanos, false, 0, null, null, List.of(), null));
+                        : new PostNews(acceptedAgeNanos, false, 0, null, null, List.of(), null, List.of()));
     }
 
     private PostTerms termsOf(BlockInfo block) {

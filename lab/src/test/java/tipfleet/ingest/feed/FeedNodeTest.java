@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -44,6 +45,7 @@ import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.ForkReport;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.PostQuery;
+import tipfleet.ingest.publish.Precondition;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
@@ -70,9 +72,13 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.ForwardingStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
@@ -939,6 +945,21 @@ class FeedNodeTest {
     }
 
     @Test
+    void aBlockThatWasServedWhileOnlyTheArchiveBackedItUpReachesItsLastingPlace() throws Exception {
+        coordinator.replicaImports = false;
+        Block second = blocks.child(first, 1);
+        client.publish(second);
+        feed.close();
+        coordinator.moveTip(second.hash());
+
+        startFeed("wiped");
+
+        await().atMost(EVENTUALLY)
+                .until(() ->
+                        new ArchivedBlocks(archive).has(EncodedBlock.of(second).info(), EVENTUALLY));
+    }
+
+    @Test
     void aBlockWithOneCopyIsRefusedForNowAndStaysRegistered() throws Exception {
         coordinator.replicaImports = false;
         bucket.setAway(true);
@@ -1075,6 +1096,41 @@ class FeedNodeTest {
         assertRefused(() -> client.publish(afterGap), 409, "unknown_parent");
 
         awaitOffers(afterGap);
+    }
+
+    @Test
+    void aRewindsCheckEndsThoughEveryTenthReadOfTheArchiveFails() throws Exception {
+        List<Block> served = serve(200);
+        new LogPages(archive, Chain.EMPTY).write(coordinator.settled());
+        await().atMost(EVENTUALLY).until(() -> archivedBlocks() == served.size());
+        AtomicInteger reads = new AtomicInteger();
+        feed.close();
+        startFeed("flaky", new ForwardingStore(archive) {
+            @Override
+            public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
+                failNowAndThen();
+                return store.stat(key, timeout);
+            }
+
+            @Override
+            public List<StoredObject> list(String prefix, String afterKey, int limit, Duration timeout)
+                    throws ArchiveAwayException {
+                failNowAndThen();
+                return store.list(prefix, afterKey, limit, timeout);
+            }
+
+            private void failNowAndThen() throws ArchiveAwayException {
+                if (reads.incrementAndGet() % 10 == 0) {
+                    throw new ArchiveAwayException("it hung");
+                }
+            }
+        });
+        Block end = blocks.child(served.get(3), 1);
+        DeepBranch branch = new DeepBranch(new FeedClient(api, url, EVENTUALLY), client.ledger());
+
+        // The fake coordinator knows no rewinds, so its refusal shows that it was asked.
+        assertRefused(() -> branch.finish(end, Finality.NONE, Precondition.NONE), 409, "fork_too_deep");
+        assertThat(bucket.keys()).anyMatch(key -> key.startsWith("rewinds/"));
     }
 
     @Test
@@ -1241,10 +1297,14 @@ class FeedNodeTest {
     }
 
     private void startFeed(String folder) throws IOException {
+        startFeed(folder, archive);
+    }
+
+    private void startFeed(String folder, ObjectStore store) throws IOException {
         int port = FreePorts.findRange(Ports.PER_NODE);
         data = directory.resolve(folder);
         feed = FeedNode.start(
-                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0), network, archive);
+                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0), network, store);
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
         await("the feed has the chain")

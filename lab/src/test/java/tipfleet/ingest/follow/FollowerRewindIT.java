@@ -196,14 +196,14 @@ class FollowerRewindIT extends FollowerFixture {
         follow();
     }
 
-    /** Only the first and last blocks have transactions, since anvil's proofs get slower with each new account. */
+    /** Anvil's proofs get slower with each new account, so only every twentieth block of a long branch's middle has transactions. */
     private void replace(int depth, int blocks) {
         proxy.status = () -> 503;
         if (depth > 0) {
             anvil.fork(depth, 0, random);
         }
         for (int i = 0; i < blocks; i++) {
-            if (i < 10 || i >= blocks - 10) {
+            if (i < 25 || i >= blocks - 25 || i % 20 == 0) {
                 anvil.mine(1, random);
             } else {
                 anvil.mine();

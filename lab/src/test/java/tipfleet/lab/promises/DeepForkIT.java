@@ -174,12 +174,17 @@ class DeepForkIT {
 
         publish(shared, grow(shared, 28));
         returnByRewind(left);
-        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash")).isEqualTo(left.parent().hash());
+        assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash"))
+                .isEqualTo(left.parent().hash());
     }
 
     private void returnByRewind(Block end) {
-        Http view = UpFleet.eventually(() -> Http.send(fleet.authorized(fleet.feed(), "/v1/ledger")), reply -> reply.status() == 200);
-        fleet.offer("?rewind=true&current=true&wait=tip&after=" + view.at("/head/hash") + "&afterOrder=" + view.at("/headOrder"), end);
+        Http view = UpFleet.eventually(
+                () -> Http.send(fleet.authorized(fleet.feed(), "/v1/ledger")), reply -> reply.status() == 200);
+        fleet.offer(
+                "?rewind=true&current=true&wait=tip&after=" + view.at("/head/hash") + "&afterOrder="
+                        + view.at("/headOrder"),
+                end);
         assertRight(end);
     }
 
@@ -201,7 +206,13 @@ class DeepForkIT {
         Block shared = begin(3);
         Block left = fleet.publishBranch(ledger, shared, 20);
 
-        publish(shared, grow(shared, 21));
+        Block taken = grow(shared, 21);
+        publish(shared, taken);
+        fleet.kill("replica-0");
+        fleet.wipe("replica-0");
+        fleet.restart("replica-0");
+        assertRight(taken);
+        assertExports(left);
 
         try (ObjectStore archive = new FolderStore(fleet.directory().resolve("archive"))) {
             ArchivedBlocks files = new ArchivedBlocks(archive);

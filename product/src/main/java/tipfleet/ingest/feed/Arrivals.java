@@ -48,6 +48,9 @@ final class Arrivals {
         private volatile List<BlockHeader> line = List.of();
         private volatile boolean judged;
 
+        /** A post that began later has got its 202, and this one has not moved since. */
+        private volatile boolean passed;
+
         private Arrival(BooleanSupplier clientHasLeft) {
             this.clientHasLeft = clientHasLeft;
         }
@@ -134,6 +137,7 @@ final class Arrivals {
 
         private void moved() {
             movedNanos = clock.getAsLong();
+            passed = false;
             if (!clientHasLeft.getAsBoolean()) {
                 awaited = true;
             }
@@ -201,6 +205,7 @@ final class Arrivals {
     synchronized void overtake(long ageNanos, Chain chain) {
         for (Arrival post : open) {
             boolean isEarlier = clock.getAsLong() - post.beganNanos > ageNanos;
+            post.passed |= isEarlier;
             if (post.clientHasLeft.getAsBoolean() || (isEarlier && !post.judged && !post.mayBringMore(chain))) {
                 post.awaited = false;
             }
@@ -226,9 +231,17 @@ final class Arrivals {
      * @param reachesLeader false to keep a waiting fork for the next call too
      */
     synchronized PostNews news(
-            Chain chain, long unheardNanos, @Nullable Long sentAt, boolean reachesLeader, List<Hash> unconfirmed) {
+            Chain chain,
+            long unheardNanos,
+            @Nullable Long sentAt,
+            boolean reachesLeader,
+            List<Hash> unconfirmed,
+            List<Hash> archived) {
         for (Arrival post : open) {
             ForkOffer fork = post.offer;
+            if (post.passed && post.line.isEmpty() && post.isStuck()) {
+                post.awaited = false;
+            }
             if (post.clientHasLeft.getAsBoolean()) {
                 post.failed();
             } else if (fork != null && post.isStuck()) {
@@ -244,7 +257,8 @@ final class Arrivals {
                 sentAt,
                 fork,
                 unconfirmed,
-                refusals.aheadOf(chain, clock.getAsLong()));
+                refusals.aheadOf(chain, clock.getAsLong()),
+                archived);
         acceptedAgeNanos = null;
         refused = false;
         if (reachesLeader && waiting != null) {

@@ -73,7 +73,7 @@ final class ChainViews {
                 chain.staged().stream().map(entry -> entry.block().header()).toList(),
                 Stream.concat(lost.stream(), unserved).distinct().toList(),
                 turn,
-                chain.level() < FeatureLevel.ONE ? null : chain.headVersion(),
+                chain.level() < FeatureLevel.ONE ? null : chain.shownOrder(),
                 rewind != null,
                 chain.rewindPermit());
     }

@@ -102,6 +102,38 @@ final class DeepBlocks {
         });
     }
 
+    /**
+     * Refuses a new block that does not fit its parent, as the log does with any other. One whose parent has yet to come is judged with the
+     * branch's end.
+     */
+    void requireFit(List<BlockInfo> line, Finality given, Chain chain) throws IOException, InterruptedException {
+        BlockInfo first = line.getFirst();
+        BlockInfo last = line.getLast();
+        OldBlocks.Stored served = served(first.parent(), chain);
+        BlockInfo parent = served != null ? served.info() : unserved(first.parent(), chain);
+        for (BlockInfo block : line) {
+            if (parent != null && parent.height() != block.height() - 1) {
+                throw PostRefusals.of(Verdict.WRONG_HEIGHT, block, chain);
+            }
+            parent = block;
+        }
+        // With both marks or neither, nothing is inherited that could contradict them.
+        if ((given.safe() == null) != (given.finalized() == null)
+                && !given.inheriting(marksBelow(first, given, chain)).fits(last.height())
+                && confirmed(last.hash(), archive.versions(last.hash(), TIMEOUT))
+                        .isEmpty()) {
+            throw PostRefusals.of(Verdict.WRONG_MARKS, last, chain);
+        }
+    }
+
+    private Finality marksBelow(BlockInfo block, Finality given, Chain chain) throws IOException, InterruptedException {
+        Branch branch = trace(block, chain);
+        Finality marks = Finality.atEndOf(
+                marksOf(branch.blocks().subList(0, branch.blocks().size() - 1), Finality.NONE, chain));
+        BlockInfo base = branch.base();
+        return base == null ? marks : marks.inheriting(chain.marksRewoundTo(base.height(), given.inheriting(marks)));
+    }
+
     /** The block of the tip's branch that this one descends from, or null if that is unknown. */
     @Nullable
     Hash baseOf(BlockInfo block, Chain chain) throws IOException, InterruptedException {

@@ -92,7 +92,7 @@ public final class FeedNode implements AutoCloseable {
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         RewindCopies copies = new RewindCopies(deepSpool, data.resolve("deep").resolve("plan"), archive, registrar);
         resources.add(new BackgroundLoop("rewind-copies", copies::round));
-        BranchMender mender = new BranchMender(archive, List.of(spool, deepSpool), relay, registrar);
+        BranchMender mender = new BranchMender(new RetryingStore(archive), List.of(spool, deepSpool), relay, registrar);
         Rewinds rewinds = resources.add(new Rewinds(registrar, archive, oldBlocks, spool, copies, mender));
         resources.add(new BackgroundLoop("rewinds", rewinds::round));
         Intake intake = new Intake(registrar, oldBlocks, spool, relay, rewinds);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class PendingBlocks {
     private final Spool spool;
     private final Map<Hash, BlockInfo> known = new ConcurrentHashMap<>();
     private final Set<String> listed = new HashSet<>();
+
+    /** One round may see a list that is older than the file. */
+    private final Map<Hash, BlockInfo> strandedLastRound = new HashMap<>();
+
     private long rounds;
 
     PendingBlocks(ObjectStore archive, Registrar registrar, Spool spool) {
@@ -68,6 +73,7 @@ final class PendingBlocks {
     BlockInfo upload(BlockInfo block) throws IOException {
         copies.replace(block, spool.path(block), TIMEOUT);
         known.put(block.hash(), block);
+        registrar.archived(block);
         return block;
     }
 
@@ -79,11 +85,15 @@ final class PendingBlocks {
         if (chain != null && chain.level() >= FeatureLevel.ONE) {
             try {
                 List<BlockInfo> unserved = chain.unserved();
+                strandedLastRound.keySet().retainAll(registrar.missing().blocks());
                 for (BlockInfo block : unserved) {
-                    for (ArchivedBlocks place : places) {
-                        if (registrar.missing().blocks().contains(block.hash()) && !spool.has(block)) {
-                            restore(block, place.key(block));
-                        }
+                    if (registrar.missing().blocks().contains(block.hash())) {
+                        supply(block);
+                    }
+                }
+                for (BlockInfo block : chain.served()) {
+                    if (isWanted(block) && !spool.has(block)) {
+                        restore(block, copies.key(block));
                     }
                 }
                 deleteAllBut(unserved, uploaded);
@@ -92,6 +102,23 @@ final class PendingBlocks {
             }
         }
         return REST;
+    }
+
+    /** A block that is missing though this feed has it is stranded here, and the other feeds can get it only from the archive. */
+    private void supply(BlockInfo block) throws IOException {
+        if (spool.has(block) && !has(block.hash()) && block.equals(strandedLastRound.put(block.hash(), block))) {
+            upload(block);
+        }
+        for (ArchivedBlocks place : places) {
+            if (!spool.has(block)) {
+                restore(block, place.key(block));
+            }
+        }
+    }
+
+    /** While no feed ran, a block may have been served on the strength of its copy here. It must reach its lasting place before that goes. */
+    private boolean isWanted(BlockInfo served) {
+        return listed.contains(copies.key(served)) || registrar.missing().lost().contains(served.hash());
     }
 
     private void restore(BlockInfo block, String key) throws IOException {
@@ -125,6 +152,7 @@ final class PendingBlocks {
             archive.listAll(ArchiveKeys.PENDING, TIMEOUT).forEach(object -> listed.add(object.key()));
         } else if (round == ROUNDS_OF_DOUBT) {
             unserved.forEach(block -> listed.remove(copies.key(block)));
+            known.values().forEach(block -> listed.remove(copies.key(block)));
             for (String key : List.copyOf(listed)) {
                 archive.delete(key, TIMEOUT);
                 listed.remove(key);

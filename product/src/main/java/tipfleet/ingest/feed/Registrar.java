@@ -3,6 +3,7 @@ package tipfleet.ingest.feed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,6 +102,8 @@ final class Registrar {
 
     /** For each post that waits for second copies, the blocks that have none yet. */
     private final Set<List<BlockInfo>> uncopied = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final Set<BlockInfo> archived = new HashSet<>();
 
     private @Nullable NodeReport report;
     private @Nullable Outbox<FromFeed> leader;
@@ -280,6 +283,14 @@ final class Registrar {
         });
     }
 
+    /** The archive has a sound copy of that unserved block. */
+    void archived(BlockInfo block) {
+        locked(() -> {
+            archived.add(block);
+            tellLeader();
+        });
+    }
+
     /** Call it before the feed stops listening. */
     void stopping() {
         arrivals.stop();
@@ -363,9 +374,15 @@ final class Registrar {
         List<PublisherReport> reports = List.copyOf(publishers.values());
         publishers.clear();
         Spool.Unserved files = spool.unservedFiles();
+        archived.retainAll(archived.isEmpty() ? List.of() : chain.unserved());
         Long sentAt = leadersStamp == null ? null : leadersStamp + (System.nanoTime() - heardNanos);
-        PostNews posts =
-                arrivals.news(chain, System.nanoTime() - lastMessageNanos, sentAt, isCurrent, files.unconfirmed());
+        PostNews posts = arrivals.news(
+                chain,
+                System.nanoTime() - lastMessageNanos,
+                sentAt,
+                isCurrent,
+                files.unconfirmed(),
+                archived.stream().map(BlockInfo::digest).toList());
         return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(), reports, posts);
     }
 

@@ -127,6 +127,7 @@ final class Rewinds implements AutoCloseable {
         BlockInfo last = line.getLast().info();
         PostTerms given = query.placement();
         try {
+            deep.requireFit(line.stream().map(EncodedBlock::info).toList(), given.finality(), chain);
             boolean ends = endsBranch(last, query, deep, chain);
             StagedMark own = StagedMark.of(given.finality(), given.staged() && !query.rewind(), ends);
             StagedMark below = StagedMark.of(given.forAncestors().finality(), false, false);
@@ -235,7 +236,8 @@ final class Rewinds implements AutoCloseable {
      */
     private void finish(DeepBlocks deep, Offer whole, Duration hold, BooleanSupplier mayBeEarly)
             throws InterruptedException {
-        RewindAttempt attempt = new RewindAttempt(registrar, archive, deep, whole.end(), whole.terms());
+        RewindAttempt attempt =
+                new RewindAttempt(registrar, new RetryingStore(archive), deep, whole.end(), whole.terms());
         long deadlineNanos = System.nanoTime() + hold.toNanos();
         try {
             while (!attempt.isDone(registrar.awaitChain())) {

@@ -1,10 +1,10 @@
 package tipfleet.protocol.chain;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +49,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param past what every block that becomes the tip for the first time has below it
  * @param rewind the one that is under way
  * @param headAlarm a copy of the log's word that the ledger has left the head, for a recovery that has only a chain; or null
+ * @param alarmedAt the version at which that was last raised or changed, or 0
  */
 public record Chain(
         long version,
@@ -69,6 +70,7 @@ public record Chain(
         @Nullable Rewind rewind,
         @Nullable RewindPermit rewindPermit,
         @Nullable LedgerStatus headAlarm,
+        long alarmedAt,
         ServedMarks servedMarks) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
@@ -144,6 +146,7 @@ public record Chain(
                 rewind,
                 rewindPermit,
                 null,
+                0,
                 ServedMarks.NONE);
     }
 
@@ -201,10 +204,16 @@ public record Chain(
     /** The marks that a tip was served with, if a rewind has left it and none has come back over it. So no descendant has been served. */
     public @Nullable Finality marksOfLeftTip(Hash block) {
         return rewinds().reversed().stream()
-                .filter(rewound -> rewound.hasLeft(block) && !servedMarks.revived().contains(block))
+                .filter(rewound ->
+                        rewound.hasLeft(block) && !servedMarks.revived().contains(block))
                 .findFirst()
                 .map(rewound -> Objects.requireNonNull(rewound.left()).marks())
                 .orElse(null);
+    }
+
+    /** What a branch with those marks inherits from a rewind's base of that height. */
+    public Finality marksRewoundTo(long height, Finality branch) {
+        return tip == null ? Finality.NONE : tip.finality().rewoundTo(height, branch);
     }
 
     /** Whether a rewind may end on a block that has been served, as far as that can be told without tracing its branch. */
@@ -225,8 +234,9 @@ public record Chain(
         if (first == null || tip == null) {
             return false;
         }
-        Finality base = tip.finality().rewoundTo(baseHeight, first);
-        return first.equals(first.inheriting(base).finalizedAtLeast(base.finalized()).with(past));
+        Finality base = marksRewoundTo(baseHeight, first);
+        return first.equals(
+                first.inheriting(base).finalizedAtLeast(base.finalized()).with(past));
     }
 
     /** Whether that entry of the settled log is a block that a rewind gave up. */
@@ -267,12 +277,17 @@ public record Chain(
     }
 
     /**
-     * What publishers know as the head's order. It rises with each move of the head, even one back to the tip, which keeps its own. It
+     * The order that a word on the head must name at least. It rises with each move of the head, even one back to the tip, which keeps its own. It
      * rises with a provisional block too, or a late repeat of an earlier word would cancel that branch.
      */
     public long headVersion() {
         Staged newest = provisional == null ? null : findStaged(provisional);
         return newest == null ? headMovedAt() : Math.max(headMovedAt(), newest.provisionalAt());
+    }
+
+    /** What publishers know as the head's order. It rises with an alarm too, or a late block of the old branch would end that. */
+    public long shownOrder() {
+        return Math.max(headVersion(), alarmedAt);
     }
 
     public long headMovedAt() {

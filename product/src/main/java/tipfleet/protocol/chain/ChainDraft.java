@@ -38,6 +38,7 @@ final class ChainDraft {
     private @Nullable Rewind rewind;
     private @Nullable RewindPermit rewindPermit;
     private @Nullable LedgerStatus headAlarm;
+    private long alarmedAt;
     private ServedMarks servedMarks;
 
     ChainDraft(Chain chain) {
@@ -60,6 +61,7 @@ final class ChainDraft {
         rewind = chain.rewind();
         rewindPermit = chain.rewindPermit();
         headAlarm = chain.headAlarm();
+        alarmedAt = chain.alarmedAt();
         servedMarks = chain.servedMarks();
     }
 
@@ -83,6 +85,7 @@ final class ChainDraft {
                 rewind,
                 rewindPermit,
                 headAlarm,
+                alarmedAt,
                 servedMarks);
     }
 
@@ -100,7 +103,10 @@ final class ChainDraft {
             case ChainEvent.LogHashed(LogHash hash) -> logHash = hash;
             case ChainEvent.PastImported(ImportedPast imported) -> past = imported;
             case ChainEvent.RewindPermitted(RewindPermit permit) -> rewindPermit = permit;
-            case ChainEvent.AlarmCopied copy -> headAlarm = copy.alarm();
+            case ChainEvent.AlarmCopied copy -> {
+                headAlarm = copy.alarm();
+                alarmedAt = headAlarm == null ? alarmedAt : version;
+            }
             case ChainEvent.Frozen(Rewind committed) -> {
                 rewind = committed;
                 rewindPermit = null;
@@ -282,7 +288,11 @@ final class ChainDraft {
         for (Registered entry : before.blocks()) {
             boolean onBranch = branch.contains(entry);
             if (onBranch && !entry.served() && level >= FeatureLevel.TWO) {
-                servedMarks = servedMarks.with(entry.block(), entry.finality(), before.finalityOf(entry.block().parent()), tip);
+                servedMarks = servedMarks.with(
+                        entry.block(),
+                        entry.finality(),
+                        before.finalityOf(entry.block().parent()),
+                        tip);
             }
             if (survivors.contains(entry.hash())) {
                 boolean mayReturn = level >= FeatureLevel.ONE && entry.equals(next);

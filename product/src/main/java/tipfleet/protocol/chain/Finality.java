@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ public record Finality(
     /** A stored chain that predates the marks has none. */
     static Finality orNone(@Nullable Finality stored) {
         return stored == null ? NONE : stored;
+    }
+
+    /** What the last of a line of blocks has, if they were given those marks. */
+    public static Finality atEndOf(List<Finality> given) {
+        return given.stream().reduce(NONE, (below, own) -> own.inheriting(below));
     }
 
     /** These marks, with the parent's in place of each that is missing. */

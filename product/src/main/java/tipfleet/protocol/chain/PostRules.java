@@ -111,7 +111,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
             return refusal;
         } else if (placement.staged()) {
             return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
-        } else if (namesAnotherHead(chain, placement)) {
+        } else if (namesAnotherHead(chain, placement) || predatesFork(chain, block, placement)) {
             return Verdict.HEAD_MOVED;
         }
         // From edition 2 on, abandoned tips make room by settling.
@@ -121,6 +121,12 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return edition < 3 && maxStagedBytes == 0 && mayBeHalfAFork(chain, block, placement)
                 ? Verdict.TOO_MANY_STAGED
                 : judgeDistance(chain, block);
+    }
+
+    /** Whether a block of the head's branch was posted before the ledger was said to have left it. */
+    private boolean predatesFork(Chain chain, BlockInfo block, PostTerms placement) {
+        Long order = placement.afterOrder();
+        return edition > 2 && order != null && order < chain.shownOrder() && !chain.forks(block);
     }
 
     private boolean asksToReturn(Chain chain, BlockInfo block, PostTerms placement) {
@@ -209,7 +215,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         Long order = placement.afterOrder();
         long earliest = placement.current() ? chain.headVersion() : chain.headMovedAt();
         return (after != null && !chain.isHead(after) && !after.equals(chain.provisional()))
-                || (order != null && (order < earliest || order > chain.headVersion()));
+                || (order != null && (order < earliest || order > chain.shownOrder()));
     }
 
     /** A dropped block that asks for nothing new is a late repeat. Any other post on its branch is a fork. */

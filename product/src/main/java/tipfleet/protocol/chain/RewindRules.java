@@ -1,6 +1,5 @@
 package tipfleet.protocol.chain;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +18,14 @@ public final class RewindRules {
         Tip tip = chain.tip();
         if (running != null) {
             return running.end().equals(end) ? Verdict.KNOWN : Verdict.HEAD_MOVED;
-        } else if ((chain.served().contains(end) || chain.marksOfLeftTip(end.hash()) != null) && !(terms.current() && chain.canRewindBackTo(end.hash(), request.base().height()))) {
+        } else if ((chain.served().contains(end) || chain.marksOfLeftTip(end.hash()) != null)
+                && !(terms.current()
+                        && chain.canRewindBackTo(end.hash(), request.base().height()))) {
             return Verdict.KNOWN;
         } else if (tip == null || !namesHead(chain, terms)) {
             return Verdict.HEAD_MOVED;
         } else if (!terms.finality()
-                .inheriting(tip.finality().rewoundTo(request.base().height(), terms.finality()))
+                .inheriting(chain.marksRewoundTo(request.base().height(), terms.finality()))
                 .fits(end.height())) {
             return Verdict.WRONG_MARKS;
         } else if (objection(chain, end, terms, request) != null) {
@@ -64,6 +65,8 @@ public final class RewindRules {
         return chain.level() >= FeatureLevel.ONE
                 && terms.after() != null
                 && chain.isHead(terms.after())
-                && Objects.equals(terms.afterOrder(), chain.headVersion());
+                && terms.afterOrder() != null
+                && terms.afterOrder() >= chain.headVersion()
+                && terms.afterOrder() <= chain.shownOrder();
     }
 }

@@ -22,7 +22,11 @@ public record ServedMarks(List<Change> changes, List<Hash> revived) {
     private static final int MOST_KEPT = 4_096;
 
     /** Its id is only the start of the digest, which keeps every record of the chain small. */
-    public record Change(long id, long height, @Nullable Long safe, @Nullable Long finalized) {}
+    public record Change(
+            long id,
+            long height,
+            @Nullable Long safe,
+            @Nullable Long finalized) {}
 
     public ServedMarks {
         changes = List.copyOf(changes);
@@ -45,7 +49,8 @@ public record ServedMarks(List<Change> changes, List<Hash> revived) {
             return this;
         }
         Long finalized = tip.finality().finalized();
-        long guarded = Math.max(finalized == null ? -1 : finalized, tip.block().height() - RewindRules.MAX_UNATTENDED_DEPTH);
+        long guarded =
+                Math.max(finalized == null ? -1 : finalized, tip.block().height() - RewindRules.MAX_UNATTENDED_DEPTH);
         List<Change> kept = new ArrayList<>(changes);
         kept.add(new Change(block.digest().w0(), block.height(), own.safe(), own.finalized()));
         kept.subList(0, Math.max(0, kept.size() - LEAST_KEPT)).removeIf(change -> change.height() <= guarded);
@@ -63,7 +68,8 @@ public record ServedMarks(List<Change> changes, List<Hash> revived) {
         return new ServedMarks(
                 changes,
                 revived.stream()
-                        .filter(block -> !block.equals(tip) && earlier.stream().anyMatch(rewind -> rewind.hasLeft(block)))
+                        .filter(block ->
+                                !block.equals(tip) && earlier.stream().anyMatch(rewind -> rewind.hasLeft(block)))
                         .toList());
     }
 }

@@ -186,6 +186,10 @@ public final class Coordinator {
     }
 
     public void fromFeed(Outbox<ToFeed> link, FromFeed message, long now) {
+        // A follower listens too, since it may lead when that feed is gone.
+        if (message instanceof FromFeed.Heartbeat beat && beat.posts() != null) {
+            feeds.noteArchived(beat.posts().archived(), log.chain());
+        }
         if (leader == null) {
             return;
         }

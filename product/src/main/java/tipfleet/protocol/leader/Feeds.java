@@ -70,6 +70,7 @@ final class Feeds {
     private final Map<Outbox<ToFeed>, Subscriber> subscribers = new LinkedHashMap<>();
     private final StrandedBlocks stranded = new StrandedBlocks();
     private final Set<String> unheard = new HashSet<>();
+    private final Set<Hash> archived = new HashSet<>();
     private long headReports;
     private long forkOfferedAt = Timing.LONG_AGO;
 
@@ -279,6 +280,21 @@ final class Feeds {
 
     void served(long term, Chain chain, long servedEpoch) {
         sendToAll(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), servedEpoch));
+    }
+
+    void noteArchived(List<Hash> digests, Chain chain) {
+        archived.addAll(digests);
+        if (!archived.isEmpty()) {
+            archived.retainAll(chain.unserved().stream().map(BlockInfo::digest).toList());
+        }
+    }
+
+    /**
+     * Whether an unserved block has a copy beside the replicas'. The archive's counts only while no feed is live, since a live one soon takes
+     * it from there, and then sees it to its lasting place.
+     */
+    boolean backUp(BlockInfo block) {
+        return copiesOf(block) > 0 || (archived.contains(block.digest()) && peers().isEmpty());
     }
 
     /** How many live feeds have the file of a block that has not been served. */

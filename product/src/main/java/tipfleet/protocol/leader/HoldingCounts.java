@@ -79,7 +79,7 @@ final class HoldingCounts {
         for (Registered entry : log.headBranch()) {
             // A skipped block has its parent's order.
             boolean atTwoReplicas = entry.skipped() ? entry.order() < durable : entry.order() <= durable;
-            if (entry.order() > heldByOne || !(atTwoReplicas || entry.served() || feeds.copiesOf(entry.block()) > 0)) {
+            if (entry.order() > heldByOne || !(atTwoReplicas || entry.served() || feeds.backUp(entry.block()))) {
                 break;
             }
             durable = Math.max(durable, entry.order());

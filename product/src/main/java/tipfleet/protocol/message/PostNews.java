@@ -15,6 +15,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param fork one that it could not take since its last heartbeat
  * @param unconfirmed the digests of its files that it has not seen registered. It may delete them, so they are no second copies
  * @param refusedAhead the highest of its recent refusals that may have kept more of the provisional branch out
+ * @param archived the digests of the unserved blocks that it has put in the archive
  */
 public record PostNews(
         @Nullable Long acceptedAgeNanos,
@@ -23,7 +24,8 @@ public record PostNews(
         @Nullable Long sentAt,
         @Nullable Fork fork,
         List<Hash> unconfirmed,
-        @Nullable Refusal refusedAhead) {
+        @Nullable Refusal refusedAhead,
+        List<Hash> archived) {
     /** The earliest time at which it may have been true, for a leader that hears it now. */
     public long asOf(long now) {
         return sentAt == null ? now : Math.min(now, sentAt);

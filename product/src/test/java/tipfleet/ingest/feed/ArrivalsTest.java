@@ -102,7 +102,7 @@ class ArrivalsTest {
         post.judged();
         post.accepted(half, chain);
 
-        assertThat(news()).isEqualTo(new PostNews(null, false, 0, null, null, List.of(), null));
+        assertThat(news()).isEqualTo(new PostNews(null, false, 0, null, null, List.of(), null, List.of()));
     }
 
     @Test
@@ -146,6 +146,19 @@ class ArrivalsTest {
     }
 
     @Test
+    void aBodyThatStoppedJustBeforeItWasOvertakenIsNoTroubleOnceItIsStuck() {
+        var post = begin();
+        now += SECOND;
+        arrivals.overtake(0, chain);
+
+        now += 4 * SECOND;
+        news();
+        assertThat(arrivals.holdBranch()).isFalse();
+        post.failed();
+        assertThat(news().refused()).isFalse();
+    }
+
+    @Test
     void aFeedThatWouldNotNoticeAPostVouchesForNoSilence() {
         Runnable overdue = arrivals.probe();
         assertThat(arrivals.holdBranch()).isTrue();
@@ -180,6 +193,6 @@ class ArrivalsTest {
     }
 
     private PostNews news() {
-        return arrivals.news(chain, 0, null, true, List.of());
+        return arrivals.news(chain, 0, null, true, List.of(), List.of());
     }
 }

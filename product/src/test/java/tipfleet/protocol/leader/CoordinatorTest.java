@@ -52,8 +52,8 @@ import tipfleet.protocol.roster.Site;
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
     private static final long TERM = Terms.of(1, 1);
-    private static final FromFeed IDLE = news(new PostNews(null, false, 0, null, null, List.of(), null));
-    private static final FromFeed ACCEPTED = news(new PostNews(0L, false, 0, null, null, List.of(), null));
+    private static final FromFeed IDLE = news(new PostNews(null, false, 0, null, null, List.of(), null, List.of()));
+    private static final FromFeed ACCEPTED = news(new PostNews(0L, false, 0, null, null, List.of(), null, List.of()));
     private static final Endpoint PORT = new Endpoint("localhost", 1);
 
     private final Coordinator coordinator = new Coordinator(Policy.DEFAULT, this);
@@ -196,6 +196,34 @@ class CoordinatorTest implements Effects {
         assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
         far.store(head);
         assertThat(feed.last(ToFeed.Copied.class).digests()).containsExactly(head.digest());
+    }
+
+    @Test
+    void theArchivesCopyCarriesALoneReplicaOnWhenNoFeedIsLeft() {
+        second.leave();
+        publish();
+        fromFeed(feed, news(new PostNews(null, false, 0, null, null, List.of(), null, List.of(head.digest()))));
+        pass(SECOND, first);
+
+        first.holdAll();
+
+        assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
+    @Test
+    void aBlockThatStopsAtOneOfThreeReplicasIsCalledMissingToo() {
+        ScriptedReplica near = new ScriptedReplica("near", 3);
+        near.join();
+        Inbox<ToFeed> reachable = otherFeed();
+        publish();
+        near.store(head);
+
+        for (long end = now + 4 * SECOND; now < end; pass(100 * MILLISECOND, first, second, near)) {
+            fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest())));
+            fromFeed(reachable, IDLE);
+        }
+
+        assertThat(reachable.last(ToFeed.Missing.class).blocks()).containsExactly(head.hash());
     }
 
     @Test
@@ -508,7 +536,8 @@ class CoordinatorTest implements Effects {
                                 null,
                                 null,
                                 List.of(),
-                                null)));
+                                null,
+                                List.of())));
         }
 
         assertThat(coordinator.status(now).leading().awaitedFeeds()).containsExactly("feed");
@@ -560,7 +589,7 @@ class CoordinatorTest implements Effects {
 
         for (long began = now; now - began <= 3_500 * MILLISECOND; pass(100 * MILLISECOND, first, second)) {
             assertThat(chain().head().block()).isEqualTo(head);
-            fromFeed(feed, news(new PostNews(null, false, 0, now - 2 * SECOND, null, List.of(), null)));
+            fromFeed(feed, news(new PostNews(null, false, 0, now - 2 * SECOND, null, List.of(), null, List.of())));
         }
 
         assertThat(chain().head().block()).isEqualTo(rival);
@@ -599,7 +628,8 @@ class CoordinatorTest implements Effects {
         postPlainly(rival);
         fromFeed(
                 other,
-                news(new PostNews(null, true, 0, null, null, List.of(), new PostNews.Refusal(rival.height() + 1, 0))));
+                news(new PostNews(
+                        null, true, 0, null, null, List.of(), new PostNews.Refusal(rival.height() + 1, 0), List.of())));
         beat(2 * SECOND, IDLE, feed);
 
         postPlainly(rival);
@@ -775,7 +805,7 @@ class CoordinatorTest implements Effects {
                         List.of(),
                         false,
                         List.of(),
-                        new PostNews(null, false, 0, null, null, digests, null)));
+                        new PostNews(null, false, 0, null, null, digests, null, List.of())));
         assertThat(feed.all(ToFeed.Copied.class)).isEmpty();
 
         fromFeed(other, new FromFeed.Heartbeat(digests));
@@ -1004,7 +1034,7 @@ class CoordinatorTest implements Effects {
 
     private FromFeed offerOf(BlockInfo rival, long ageNanos) {
         ForkOffer offer = ForkOffer.of(rival, chain());
-        return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of(), null));
+        return news(new PostNews(null, true, 0, null, new PostNews.Fork(offer, ageNanos), List.of(), null, List.of()));
     }
 
     private Inbox<ToFeed> otherFeed() {

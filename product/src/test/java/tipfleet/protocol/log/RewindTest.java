@@ -19,6 +19,7 @@ import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogStamp;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.chain.RewindPlan;
@@ -130,7 +131,8 @@ class RewindTest extends PostedLog {
         List<BlockInfo> marked = line(serveLine(3).getLast(), 300);
         marked.forEach(block -> serve(block, marks(block.height(), Math.max(0, block.height() - 100))));
 
-        assertThat(marked.subList(200, 300)).allMatch(block -> chain().servedMarks().of(block).safe() == block.height());
+        assertThat(marked.subList(200, 300))
+                .allMatch(block -> chain().servedMarks().of(block).safe() == block.height());
         assertThat(chain().servedMarks().changes()).hasSize(100);
     }
 
@@ -180,6 +182,36 @@ class RewindTest extends PostedLog {
         post(old.getLast(), returning());
         assertThat(chain().isHead(offer.head())).isTrue();
         assertThat(state.isNews(offer)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateBlockOfTheOldBranchThatNamesItsOrderEndsNeitherALossNorABurst(boolean lost) {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        edition = PostRules.EDITION;
+        List<BlockInfo> old = serveLine(30);
+        BlockInfo child = blocks.childOf(old.getLast());
+        PostTerms before = named();
+        if (lost) {
+            post(old.getLast(), PostTerms.leaving(old.getLast().hash()));
+            state.apply(new Command.CopyAlarm(0));
+        } else {
+            post(blocks.childOf(old.get(28)), PostTerms.PLAIN);
+        }
+
+        assertThat(post(child, before)).isEqualTo(Verdict.HEAD_MOVED);
+        assertThat(post(child, before.onlyAfterOrder(chain().shownOrder()))).isEqualTo(Verdict.REGISTERED);
+    }
+
+    @Test
+    void aRewindMayNameTheOrderFromBeforeTheAlarm() {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(30);
+        PostTerms before = returning();
+        post(old.getLast(), PostTerms.leaving(old.getLast().hash()));
+        state.apply(new Command.CopyAlarm(0));
+
+        assertThat(apply(request(line(old.get(5), 25), before))).isEqualTo(Verdict.REGISTERED);
     }
 
     @Test
