@@ -691,11 +691,13 @@ paths:
                 hash: {$ref: '#/components/schemas/Hash'}
                 parent: {$ref: '#/components/schemas/Hash'}
                 current: {type: boolean, description: True if it is so even though that block has been the head before.}
+                turn: {type: string, description: "From GET /v1/ledger. A copy that comes after a later report on the head then gets 409 turn_over."}
       responses:
         '200': {description: "If that is a fork, clients are warned unless the tip follows within 30 s."}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/ledger/publisher:

@@ -89,3 +89,4 @@
 - [A deep block that did not fit its parent was stored, and spoiled its branch](misfit-deep-block-is-stored.md)
 - [An archive that failed now and then kept a rewind's check from ending](flaky-archive-restarts-check.md)
 - [The tip stood though a block had two copies](second-copy-out-of-reach.md)
+- [A late report of a fork could undo the word that the ledger was found](late-fork-report-warns.md)

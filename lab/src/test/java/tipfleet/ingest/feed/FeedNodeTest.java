@@ -1041,7 +1041,7 @@ class FeedNodeTest {
         List<Block> served = serve(8);
         List<Block> branch = line(served.get(base), 2);
         Block old = served.get(2);
-        client.reportFork(new ForkReport(served.getLast().hash(), old.height(), old.hash(), old.parent(), null));
+        client.reportFork(new ForkReport(served.getLast().hash(), old.height(), old.hash(), old.parent(), null, null));
         breakDisk();
 
         try (StreamPublisher stream =
@@ -1131,6 +1131,25 @@ class FeedNodeTest {
         // The fake coordinator knows no rewinds, so its refusal shows that it was asked.
         assertRefused(() -> branch.finish(end, Finality.NONE, Precondition.NONE), 409, "fork_too_deep");
         assertThat(bucket.keys()).anyMatch(key -> key.startsWith("rewinds/"));
+    }
+
+    @Test
+    void aStreamReportsAForkThatGetsNoSecondCopyButAReportOfAnEarlierTurnIsRefused() throws Exception {
+        List<Block> served = serve(3);
+        List<Block> branch = line(served.get(1), 2);
+        Block left = blocks.child(served.get(1), 1);
+        coordinator.turn = "1-2";
+        ForkReport late = new ForkReport(served.getLast().hash(), left.height(), left.hash(), left.parent(), null, "1-1");
+        assertRefused(() -> client.reportFork(late), 409, "turn_over");
+        coordinator.replicaImports = false;
+        bucket.setAway(true);
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            stream.publish(branch.getFirst());
+            assertThatThrownBy(() -> stream.publish(branch.getLast())).hasMessageContaining("one_copy");
+        }
+
+        awaitOffers(branch.getFirst());
     }
 
     @Test

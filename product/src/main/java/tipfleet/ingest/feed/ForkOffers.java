@@ -62,6 +62,9 @@ final class ForkOffers {
             throw ApiException.badRequest("the body needs head, hash, parent and a height from 0");
         }
         Chain chain = registrar.awaitChain();
+        if (report.turn() != null && !report.turn().equals(registrar.presentTurn())) {
+            throw PostRefusals.turnOver();
+        }
         // Only the header is ever shown.
         BlockInfo block =
                 new BlockInfo(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0), 0, report.hash());

@@ -33,6 +33,10 @@ final class PostRefusals {
         return Set.of("fork_too_deep", "head_moved", "before_first_block").contains(code);
     }
 
+    static ApiException turnOver() {
+        return new ApiException(409, "turn_over", "the report does not name the present turn; read /v1/ledger, and decide again");
+    }
+
     static ApiException rewinding() {
         return new ApiException(
                 503,

@@ -169,6 +169,14 @@ final class Registrar {
         orAway(await(left, seen -> heardNanos != before || seen.known(parent) != null ? seen : null));
     }
 
+    /** Asks the leader, since this feed may just have been paused. */
+    @Nullable
+    String presentTurn() throws InterruptedException {
+        long before = heardNanos;
+        locked(this::tellLeader);
+        return orAway(await(PATIENCE, _ -> heardNanos != before ? missing : null)).turn();
+    }
+
     /**
      * Like {@link #await}, but the chain's tip is only chosen, so this goes on to wait until that one is served. Another
      * leader's epochs may be of another history, so after a new copy of the chain it asks again.

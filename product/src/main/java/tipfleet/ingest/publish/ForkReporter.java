@@ -42,7 +42,8 @@ final class ForkReporter {
         ForkReport fork = begun;
         try {
             if (fork != null) {
-                client.withNoPatience().reportFork(fork);
+                FeedClient once = client.withNoPatience();
+                once.reportFork(fork.inTurn(once.ledger().turn()));
             }
         } catch (IOException e) {
             LOG.debug("cannot tell the fleet that a fork is on its way: {}", e.getMessage());

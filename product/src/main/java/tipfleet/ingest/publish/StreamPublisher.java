@@ -311,7 +311,7 @@ public final class StreamPublisher implements AutoCloseable {
         boolean returns = hasMovedHead && ledger.blocks().contains(block) && isReturn(block, ledger);
         return head == null || head.hash().equals(block.parent())
                 ? null
-                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns);
+                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns, null);
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */

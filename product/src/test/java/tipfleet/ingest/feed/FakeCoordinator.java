@@ -49,6 +49,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     volatile long stagingRoom = Long.MAX_VALUE;
     volatile boolean losesAnswers;
     volatile List<Hash> lost = List.of();
+    volatile String turn;
     volatile boolean silent;
     volatile boolean replicaImports = true;
     volatile boolean cutOff;
@@ -155,7 +156,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                                     .map(BlockInfo::hash)
                                     .toList(),
                             lost,
-                            null,
+                            turn,
                             null,
                             List.of()));
                 }
