@@ -1139,7 +1139,8 @@ class FeedNodeTest {
         List<Block> branch = line(served.get(1), 2);
         Block left = blocks.child(served.get(1), 1);
         coordinator.turn = "1-2";
-        ForkReport late = new ForkReport(served.getLast().hash(), left.height(), left.hash(), left.parent(), null, "1-1");
+        ForkReport late =
+                new ForkReport(served.getLast().hash(), left.height(), left.hash(), left.parent(), null, "1-1");
         assertRefused(() -> client.reportFork(late), 409, "turn_over");
         coordinator.replicaImports = false;
         bucket.setAway(true);

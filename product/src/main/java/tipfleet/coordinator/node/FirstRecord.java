@@ -52,23 +52,19 @@ public final class FirstRecord {
         Finality marks = new Finality(null, null, stateFrom);
         BlockInfo lowest = window.getFirst();
         Chain chain = new Chain(
-                NO_BLOCKS.version(),
-                new Chain.Root(lowest.height() - 1, lowest.parent(), marks),
-                List.of(),
-                List.of(),
-                null,
-                NO_BLOCKS.lastFork(),
-                sealed.settledCount(),
-                lastSettled,
-                List.of(),
-                NO_BLOCKS.lineage(),
-                List.of(),
-                FeatureLevel.SUPPORTED,
-                null,
-                sealed.logHash(),
-                null,
-                null,
-                null);
+                        NO_BLOCKS.version(),
+                        new Chain.Root(lowest.height() - 1, lowest.parent(), marks),
+                        List.of(),
+                        List.of(),
+                        null,
+                        NO_BLOCKS.lastFork(),
+                        sealed.settledCount(),
+                        lastSettled)
+                .draft()
+                .lineage(NO_BLOCKS.lineage())
+                .level(FeatureLevel.SUPPORTED)
+                .logHash(sealed.logHash())
+                .build();
         chain = past == null ? chain : chain.apply(new ChainEvent.PastImported(past));
         for (BlockInfo block : window) {
             chain = chain.apply(new ChainEvent.BlockRegistered(block, marks));

@@ -49,7 +49,7 @@ final class HeadReports {
         PostTerms word = report.lost() ? PostTerms.leaving(head.hash()) : PostTerms.inPlaceOf(head.hash());
         FromFeed.Register post = new FromFeed.Register(head.block(), word, 0, chain.settledCount(), report.turn());
         if (registrar.register(List.of(post)).getFirst().verdict() == Verdict.HEAD_MOVED) {
-            throw PostRefusals.turnOver(); read /v1/ledger, and decide again");
+            throw PostRefusals.turnOver();
         } else if (registrar.lastKnown().rewind() != null) {
             // The log takes no word during a rewind.
             throw PostRefusals.rewinding();

@@ -34,7 +34,8 @@ final class PostRefusals {
     }
 
     static ApiException turnOver() {
-        return new ApiException(409, "turn_over", "the report does not name the present turn; read /v1/ledger, and decide again");
+        return new ApiException(
+                409, "turn_over", "the report does not name the present turn; read /v1/ledger, and decide again");
     }
 
     static ApiException rewinding() {

@@ -174,7 +174,8 @@ final class Registrar {
     String presentTurn() throws InterruptedException {
         long before = heardNanos;
         locked(this::tellLeader);
-        return orAway(await(PATIENCE, _ -> heardNanos != before ? missing : null)).turn();
+        return orAway(await(PATIENCE, _ -> heardNanos != before ? missing : null))
+                .turn();
     }
 
     /**

@@ -108,48 +108,6 @@ public record Chain(
         servedMarks = Objects.requireNonNullElse(servedMarks, ServedMarks.NONE);
     }
 
-    /** A chain with no alarm. */
-    public Chain(
-            long version,
-            @Nullable Root root,
-            List<Registered> blocks,
-            List<Staged> staged,
-            @Nullable Tip tip,
-            long lastFork,
-            long settledCount,
-            List<Settled> recentSettled,
-            List<Dropped> dropped,
-            List<GenerationStart> lineage,
-            List<Long> restores,
-            int level,
-            @Nullable Hash provisional,
-            @Nullable LogHash logHash,
-            @Nullable ImportedPast past,
-            @Nullable Rewind rewind,
-            @Nullable RewindPermit rewindPermit) {
-        this(
-                version,
-                root,
-                blocks,
-                staged,
-                tip,
-                lastFork,
-                settledCount,
-                recentSettled,
-                dropped,
-                lineage,
-                restores,
-                level,
-                provisional,
-                logHash,
-                past,
-                rewind,
-                rewindPermit,
-                null,
-                0,
-                ServedMarks.NONE);
-    }
-
     /** A chain that has dropped nothing, and has no lineage. */
     public Chain(
             long version,
@@ -177,7 +135,15 @@ public record Chain(
                 null,
                 null,
                 null,
-                null);
+                null,
+                null,
+                0,
+                ServedMarks.NONE);
+    }
+
+    /** For a copy in which some fields differ. */
+    public ChainDraft draft() {
+        return new ChainDraft(this);
     }
 
     public boolean awaitsLogHash() {
@@ -300,7 +266,7 @@ public record Chain(
      * A frozen chain is cut here.
      */
     public Chain inGeneration(int generation) {
-        ChainDraft draft = new ChainDraft(this);
+        ChainDraft draft = draft();
         draft.version = Math.max(version + 1, Terms.of(generation, 0));
         draft.lastFork = draft.version;
         LogCut cut = rewind == null ? null : rewind.cut();
@@ -315,9 +281,7 @@ public record Chain(
         List<Long> ids =
                 new ArrayList<>(restores.subList(Math.max(0, restores.size() + 1 - MAX_RESTORES), restores.size()));
         ids.add(id);
-        ChainDraft draft = new ChainDraft(this);
-        draft.restores = ids;
-        return draft.build();
+        return draft().restores(ids).build();
     }
 
     /** Looks in the tree. */
@@ -492,7 +456,7 @@ public record Chain(
 
     /** Applies an event that {@link PostRules} allowed or {@link #moveTip} made, at this version. */
     public Chain apply(ChainEvent event) {
-        return new ChainDraft(this).apply(event);
+        return draft().apply(event);
     }
 
     /**

@@ -17,11 +17,11 @@ import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Hash;
 
 /** A mutable copy of a {@link Chain}, in which one change is made. What each event does is part of the log's format. */
-final class ChainDraft {
+public final class ChainDraft {
     long version;
     long lastFork;
     List<GenerationStart> lineage;
-    List<Long> restores;
+    private List<Long> restores;
 
     private final Chain before;
     private final List<Registered> blocks;
@@ -65,7 +65,37 @@ final class ChainDraft {
         servedMarks = chain.servedMarks();
     }
 
-    Chain build() {
+    public ChainDraft lineage(List<GenerationStart> given) {
+        lineage = given;
+        return this;
+    }
+
+    public ChainDraft restores(List<Long> given) {
+        restores = given;
+        return this;
+    }
+
+    public ChainDraft level(int given) {
+        level = given;
+        return this;
+    }
+
+    public ChainDraft logHash(@Nullable LogHash given) {
+        logHash = given;
+        return this;
+    }
+
+    public ChainDraft past(@Nullable ImportedPast given) {
+        past = given;
+        return this;
+    }
+
+    public ChainDraft rewind(Rewind given) {
+        rewind = given;
+        return this;
+    }
+
+    public Chain build() {
         return new Chain(
                 version,
                 root,

@@ -17,7 +17,6 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogPage;
@@ -198,23 +197,9 @@ class SettledHashesTest {
     private Chain chain() {
         List<Settled> recent = log.subList(Math.max(0, log.size() - 64), log.size());
         long version = Terms.of(generation, log.size());
-        return new Chain(
-                version,
-                null,
-                List.of(),
-                List.of(),
-                null,
-                0,
-                log.size(),
-                recent,
-                List.of(),
-                lineage,
-                List.of(),
-                FeatureLevel.BASE,
-                null,
-                null,
-                null,
-                null,
-                null);
+        return new Chain(version, null, List.of(), List.of(), null, 0, log.size(), recent)
+                .draft()
+                .lineage(lineage)
+                .build();
     }
 }

@@ -39,24 +39,12 @@ class LogStampTest {
         }
 
         private Chain copy(long count, List<GenerationStart> lineage) {
-            return new Chain(
-                    chain.version() + 1,
-                    null,
-                    List.of(),
-                    List.of(),
-                    null,
-                    0,
-                    count,
-                    List.of(),
-                    List.of(),
-                    lineage,
-                    chain.restores(),
-                    chain.level(),
-                    null,
-                    null,
-                    null,
-                    null,
-                    null);
+            return new Chain(chain.version() + 1, null, List.of(), List.of(), null, 0, count, List.of())
+                    .draft()
+                    .lineage(lineage)
+                    .restores(chain.restores())
+                    .level(chain.level())
+                    .build();
         }
     }
 

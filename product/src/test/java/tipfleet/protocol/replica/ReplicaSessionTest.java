@@ -248,23 +248,19 @@ class ReplicaSessionTest implements SessionEffects {
         start(new StampedChain(
                 1,
                 new Chain(
-                        later.version() - 1,
-                        later.root(),
-                        List.of(),
-                        List.of(),
-                        first,
-                        0,
-                        later.settledCount(),
-                        later.recentSettled(),
-                        List.of(),
-                        later.lineage(),
-                        List.of(),
-                        FeatureLevel.ONE,
-                        null,
-                        null,
-                        null,
-                        rewind,
-                        null)));
+                                later.version() - 1,
+                                later.root(),
+                                List.of(),
+                                List.of(),
+                                first,
+                                0,
+                                later.settledCount(),
+                                later.recentSettled())
+                        .draft()
+                        .lineage(later.lineage())
+                        .level(FeatureLevel.ONE)
+                        .rewind(rewind)
+                        .build()));
 
         grant(1);
 

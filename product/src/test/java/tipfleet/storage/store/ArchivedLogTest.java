@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.LogPage;
@@ -99,24 +98,11 @@ class ArchivedLogTest {
         List<Settled> lost = new ArrayList<>(own);
         lost.set(100, new Settled(100, made.block(100, Stores.ORIGIN), false));
         List<GenerationStart> restored = List.of(new GenerationStart(0, 2, 70, 1, 0));
-        Chain chain = new Chain(
-                Terms.of(2, 0),
-                null,
-                List.of(),
-                List.of(),
-                null,
-                0,
-                own.size(),
-                List.of(),
-                List.of(),
-                restored,
-                List.of(1L),
-                FeatureLevel.BASE,
-                null,
-                null,
-                null,
-                null,
-                null);
+        Chain chain = new Chain(Terms.of(2, 0), null, List.of(), List.of(), null, 0, own.size(), List.of())
+                .draft()
+                .lineage(restored)
+                .restores(List.of(1L))
+                .build();
         new LogPages(archive, remembering(lost, 0)).write(lost);
         ArchivedLog log = new ArchivedLog(archive, chain);
 

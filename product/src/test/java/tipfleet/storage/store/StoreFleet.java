@@ -327,23 +327,21 @@ final class StoreFleet implements AutoCloseable {
     /** As much of the coordinator's chain as a store's history depends on. */
     Chain granted() {
         return new Chain(
-                founded.version(),
-                null,
-                List.of(),
-                List.of(),
-                null,
-                0,
-                log.size(),
-                log.subList(Math.max(0, log.size() - remembered), log.size()),
-                List.of(),
-                founded.lineage().stream().map(this::withRewind).toList(),
-                founded.restores(),
-                level,
-                null,
-                isHashed ? LogHash.EMPTY.plus(log) : null,
-                past,
-                null,
-                null);
+                        founded.version(),
+                        null,
+                        List.of(),
+                        List.of(),
+                        null,
+                        0,
+                        log.size(),
+                        log.subList(Math.max(0, log.size() - remembered), log.size()))
+                .draft()
+                .lineage(founded.lineage().stream().map(this::withRewind).toList())
+                .restores(founded.restores())
+                .level(level)
+                .logHash(isHashed ? LogHash.EMPTY.plus(log) : null)
+                .past(past)
+                .build();
     }
 
     /** What the archive has sealed. Without a rewind, that is of whatever history. */
