@@ -63,3 +63,4 @@
 - [`export` gave no way to print a former tip whose hash had two contents](two-tips-under-one-hash.md)
 - [A catalog that landed just after a put-back hid it](late-catalog-hides-put-back.md)
 - [An unmarked later starting state brought an account back (partly open)](unmarked-state-revives-account.md)
+- [A backup brought back an import that a restore had undone](backup-revives-undone-import.md)

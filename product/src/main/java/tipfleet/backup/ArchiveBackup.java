@@ -38,6 +38,7 @@ import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.ImportedRuns;
 import tipfleet.storage.catalog.LogGapException;
 import tipfleet.storage.run.Catalog;
 
@@ -128,6 +129,7 @@ public final class ArchiveBackup {
         }
         Chain earlier = earlierChain();
         requireContinues(record.chain(), earlier);
+        requireSameImports(moment, earlier);
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
@@ -309,6 +311,21 @@ public final class ArchiveBackup {
                         : GenerationStart.isOutgrown(chain) && beginsWithCopysLog(log, earlier);
         if (!continues) {
             throw refusal("has blocks that are not in the source's history, as after a restore from an older backup");
+        }
+    }
+
+    /** The copy's runs are joined with the source's, so it must have none of an import that a restore has undone. */
+    private void requireSameImports(Moment moment, Chain earlier) throws IOException {
+        if (copy.marker(TIMEOUT).isEmpty()) {
+            return;
+        }
+        Catalog sources = moment.catalogs().stream().reduce(Catalog.EMPTY, Catalog::join);
+        for (Catalog each : new ArchivedCatalogs(copy, earlier).readEachSound(earlier.settledCount())) {
+            if (!ImportedRuns.areTheFleets(
+                    each, sources, moment.record().chain().past())) {
+                throw refusal(
+                        "has an import that is not in the source's history, as after a restore from an older backup");
+            }
         }
     }
 

@@ -20,6 +20,7 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.ImportedRuns;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
@@ -79,14 +80,18 @@ public final class PastImport {
         }
         ImportedPast past = joined(chain, own, lowest, served);
         new DoubtfulStates(bulk).requireNoneBelow(served);
-        if (past.firstHeight() >= lowest) {
+        if (bulk.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
-            return past;
+            return identified(past, chain, fleets, served);
         }
 
         requireDistinctHashes(chain, past, lowest);
         Hash content = bulk.blocks().digestBelow(lowest);
         Catalog imported = index(content, lowest, own.height());
+        if (ImportedRuns.contradict(below(own, imported), chain.past())) {
+            throw new SetupException(
+                    "the fleet has had those heights from another import. Repeat each import with its own inputs, the highest first");
+        }
         if (lowest == own.height() && bulk.share.number() == 1) {
             new SeamAccounts(archive, imported).compareWith(startingBlocks(chain, own), differences);
         }
@@ -97,7 +102,17 @@ public final class PastImport {
             throw new IOException(
                     "the archive has lost this import's runs, as when a backup is put in its place; run it again");
         }
-        return past;
+        return identified(past, chain, below(own, imported), served);
+    }
+
+    /** That past, with this import after the earlier ones, if it adds heights below those that are served. */
+    private static ImportedPast identified(ImportedPast past, Chain chain, Catalog catalog, long served) {
+        List<ImportedPast.Import> imports =
+                new ArrayList<>(chain.past() == null ? List.of() : chain.past().imports());
+        if (past.firstHeight() < served) {
+            imports.add(ImportedRuns.identify(catalog, new HeightRange(past.firstHeight(), served - 1)));
+        }
+        return past.madeBy(imports);
     }
 
     private Catalog index(Hash content, long end, long ownHeight) throws IOException {
@@ -186,7 +201,10 @@ public final class PastImport {
             throw new SetupException("no input has the blocks from %d to %d, which come before the fleet's first"
                     .formatted(first + blocks.remaining(), end - 1));
         }
-        if (served != lowest && first != Math.min(served, lowest)) {
+        boolean repeatsLostImport = served < lowest
+                && Objects.requireNonNull(chain.past()).imports().stream()
+                        .anyMatch(made -> made.firstHeight() == first);
+        if (served != lowest && first != Math.min(served, lowest) && !repeatsLostImport) {
             // A run of counts or assets cannot be split, and only those inputs know where their starting state ends.
             throw new SetupException(
                     "an earlier import from block %d did not finish; first run it again, with the blocks from there on"

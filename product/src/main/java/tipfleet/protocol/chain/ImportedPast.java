@@ -10,24 +10,38 @@ import java.util.Objects;
  * @param firstHeight the lowest of them
  * @param stateFrom as in {@link Finality}, for the starting state at that height
  * @param knownStates their starting states, lowest first. Release 0.7.0 recorded none
+ * @param imports those below a running fleet, in the order in which they came. Release 0.7.0 recorded none
  */
-public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom, List<StartingState> knownStates) {
+public record ImportedPast(
+        long firstHeight, long ownFirstHeight, long stateFrom, List<StartingState> knownStates, List<Import> imports) {
+    /**
+     * Tells one import from another of the same heights, which a restore may have undone.
+     *
+     * @param fingerprint that of its runs' names, which come from the blocks' content
+     */
+    public record Import(long firstHeight, long lastHeight, long fingerprint) {}
+
     /** Every tip carries them. */
     public static final int MAX_STATES = 256;
 
-    /** The JSON of release 0.7.0 has no such list. */
+    /** The JSON of release 0.7.0 has no such lists. */
     public ImportedPast {
         knownStates = List.copyOf(Objects.requireNonNullElse(knownStates, List.of()));
+        imports = List.copyOf(Objects.requireNonNullElse(imports, List.of()));
     }
 
     public ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom) {
-        this(firstHeight, ownFirstHeight, stateFrom, List.of());
+        this(firstHeight, ownFirstHeight, stateFrom, List.of(), List.of());
     }
 
     /** The blocks from the first of those states on. */
     public static ImportedPast of(List<StartingState> states, long ownFirstHeight) {
         return new ImportedPast(
-                states.getFirst().height(), ownFirstHeight, states.getFirst().stateFrom(), states);
+                states.getFirst().height(), ownFirstHeight, states.getFirst().stateFrom(), states, List.of());
+    }
+
+    public ImportedPast madeBy(List<Import> all) {
+        return new ImportedPast(firstHeight, ownFirstHeight, stateFrom, knownStates, all);
     }
 
     public long firstSequence() {
@@ -39,9 +53,10 @@ public record ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom
         return knownStates.isEmpty() ? List.of(new StartingState(firstHeight, stateFrom, stateFrom == 0)) : knownStates;
     }
 
-    /** Whether it has older blocks than that past, and every state that was marked there. */
+    /** Whether it has older blocks than that past, and its imports, and every state that was marked there. */
     public boolean continues(ImportedPast earlier) {
         return firstHeight < earlier.firstHeight
+                && imports.containsAll(earlier.imports)
                 && earlier.states().stream().allMatch(state -> state.assumed() || knownStates.contains(state));
     }
 

@@ -16,6 +16,7 @@ import tipfleet.protocol.replica.FolderProof;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.ImportedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreRewind;
@@ -66,7 +67,8 @@ final class FolderGuard {
         proof = new FolderProof(own, sealed, store.comparableEntries());
         rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(StoreRewind.keeping(0), LOST));
         archivedPast = new BackgroundRead<>(importer, Duration.ofSeconds(1), found -> {
-            isPastUndone = !PastProof.holds(store.sealedCatalog(), found.catalog(), found.chain());
+            isPastUndone = !ImportedRuns.areTheFleets(
+                    store.sealedCatalog(), found.catalog(), found.chain().past());
             pastProved = isPastUndone ? pastProved : found.chain();
         });
     }
@@ -105,7 +107,9 @@ final class FolderGuard {
             return false;
         }
         last = granted;
-        boolean refuted = isHashRefuted(granted) || isPastUndone;
+        boolean refuted = isHashRefuted(granted)
+                || isPastUndone
+                || ImportedRuns.contradict(store.sealedCatalog(), granted.past());
         if (proof != null) {
             FolderProof.Finding finding = proof.judge(granted);
             judge(refuted && !(finding instanceof FolderProof.Cut) ? new FolderProof.Differs(0) : finding, granted);

@@ -1,18 +1,13 @@
 package tipfleet.serving.replica;
 
-import java.util.List;
-import java.util.Set;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.ImportedPast;
-import tipfleet.storage.index.Indexes;
+import tipfleet.storage.catalog.ImportedRuns;
 import tipfleet.storage.run.Catalog;
-import tipfleet.storage.run.SizedRun;
-import tipfleet.storage.run.SortedRun;
 
 /**
- * Decides whether the imported blocks in a replica's folder are the fleet's. They are no part of the settled log, so nothing else shows
- * that a restore has undone their import, or that the same hashes were then imported with other content.
+ * Decides when a folder's {@link ImportedRuns} must be compared with the archive's. The chain alone shows neither an import that a restore has
+ * merely undone, nor one of release 0.7.0.
  */
 final class PastProof {
     private PastProof() {}
@@ -25,23 +20,5 @@ final class PastProof {
                         || granted.lineage().stream()
                                 .filter(start -> start.parent() <= generation && generation < start.generation())
                                 .anyMatch(start -> start.parent() < generation || start.epoch() < earlier.epoch()));
-    }
-
-    /** Heights that the chain has and the archive lacks count as sound, since the folder may have their only copy. */
-    static boolean holds(Catalog folder, Catalog archived, Chain granted) {
-        ImportedPast past = granted.past();
-        Set<SortedRun> fleets = Set.copyOf(importedRuns(archived));
-        return importedRuns(folder).stream()
-                .allMatch(run -> run.last() < archived.lowestHeight()
-                        ? past != null && past.firstHeight() <= run.first()
-                        : fleets.contains(run));
-    }
-
-    /** These runs are never merged, and each is named for its content and its import. */
-    private static List<SortedRun> importedRuns(Catalog catalog) {
-        return catalog.runs(Indexes.ASSETS).stream()
-                .map(SizedRun::run)
-                .filter(run -> run.last() < catalog.firstHeight())
-                .toList();
     }
 }

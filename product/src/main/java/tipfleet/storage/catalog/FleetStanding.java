@@ -96,9 +96,10 @@ public final class FleetStanding {
         return heard.alone() || count <= chain().settledCount();
     }
 
-    /** Whether the catalog's log hash or its last entry shows this replica that it is of another history. */
+    /** Whether the catalog's log hash, its imports or its last entry show this replica that it is of another history. */
     boolean disowns(Catalog catalog) {
         return (catalog.logHash() != null && catalog.logHash().isRefutedBy(chain()))
+                || ImportedRuns.contradict(catalog, chain().past())
                 || (catalog.top() != null && denies(catalog.top()));
     }
 

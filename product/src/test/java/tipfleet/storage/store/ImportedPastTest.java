@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.backup.ArchiveBackup;
 import tipfleet.bulk.BulkImport;
 import tipfleet.bulk.ImportShare;
 import tipfleet.bulk.InputFile;
@@ -49,6 +51,7 @@ import tipfleet.runtime.os.Parallel;
 import tipfleet.serving.api.Sample;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockjson.StateMarks;
@@ -174,6 +177,89 @@ class ImportedPastTest {
         fleet.round();
         assertThat(fleet.past).isEqualTo(lost);
         assertThat(refusals(lost)).isZero();
+    }
+
+    @Test
+    void aBackupWithAnImportThatARestoreHasUndoneLendsNoRunAndIsNotRenewed() throws IOException {
+        FakeObjectStore undone = backUpAWrongImportAndCorrectIt();
+
+        assertThatThrownBy(() -> backUpTo(undone)).hasMessageContaining("has an import that is not in the source's");
+
+        fleet.rest();
+        putBack(undone);
+        assertThat(new ArchivedCatalogs(fleet.archive, fleet.granted()).read().runs())
+                .isEmpty();
+        fleet.rest();
+        fleet.wipe("replica-0");
+        fleet.rest();
+        assertThat(refusals(fleet.past)).isZero();
+    }
+
+    @Test
+    void norIfRelease070MadeTheCorrectedImport() throws IOException {
+        putBack(backUpAWrongImportAndCorrectIt());
+        fleet.past = fleet.past.madeBy(List.of());
+
+        Catalog believed = new ArchivedCatalogs(fleet.archive, fleet.granted()).read();
+
+        KnownIssue.shows(() -> assertThat(believed.runs()).isEmpty());
+    }
+
+    private FakeObjectStore backUpAWrongImportAndCorrectIt() throws IOException {
+        start(7, 1, 2);
+        writeRecord();
+        FakeObjectStore before = cloneOfTheArchive();
+        List<Block> wrong = new ArrayList<>(past.subList(86, 90));
+        wrong.set(0, with(wrong.getFirst(), wrong.getFirst().hash(), List.of()));
+        fleet.past = importBlocks(wrong);
+        writeRecord();
+        FakeObjectStore undone = new FakeObjectStore();
+        backUpTo(undone);
+        putBack(before);
+        fleet.past = null;
+        fleet.past = importBlocks(past.subList(86, 90));
+        writeRecord();
+        return undone;
+    }
+
+    @Test
+    void importsThatAPutBackTookAreRepeatedOneByOneAndWithNoOtherContent() throws IOException {
+        start(7, 1, 2);
+        stateHeights.add(98L);
+        FakeObjectStore before = cloneOfTheArchive();
+        fleet.past = importBlocks(past.subList(88, 90));
+        fleet.past = importBlocks(past.subList(86, 88));
+        putBack(before);
+
+        assertThatThrownBy(() -> importBlocks(past.subList(86, 90))).hasMessageContaining("from another import");
+        importBlocks(past.subList(88, 90));
+        assertThat(importBlocks(past.subList(86, 88))).isEqualTo(fleet.past);
+
+        fleet.rest();
+        assertThat(refusals(fleet.past)).isZero();
+    }
+
+    private void backUpTo(FakeObjectStore copy) throws IOException {
+        ArchiveBackup backup = new ArchiveBackup(fleet.bucket, copy);
+        backup.run(folder, Duration.ZERO, Duration.ZERO);
+        backup.release();
+    }
+
+    private FakeObjectStore cloneOfTheArchive() throws IOException {
+        FakeObjectStore clone = new FakeObjectStore();
+        copy(fleet.bucket, clone);
+        return clone;
+    }
+
+    private void putBack(FakeObjectStore backup) throws IOException {
+        fleet.bucket.wipe();
+        copy(backup, fleet.bucket);
+    }
+
+    private static void copy(FakeObjectStore from, FakeObjectStore to) throws IOException {
+        for (String key : from.keys()) {
+            to.put(key, from.get(key, Archives.TIMEOUT).orElseThrow(), Archives.TIMEOUT);
+        }
     }
 
     @Test
