@@ -9,13 +9,15 @@ Found by a model that tested overload. A replica with a quarter of a core got 4,
 | One run each | Refusals a second | Attempts with no reply in 3 s | Times benched |
 | --- | --- | --- | --- |
 | Before | 610 | 48% | 1 |
-| **Refused unparsed** | 2,430 | 1.4%, and 6.6% took over 2 s | 2 |
-| And sleeping for imports between refusals | 760 | 43% | 1 |
+| Refused unparsed | 2,430 | 1.4%, and 6.6% took over 2 s | 2 |
+| **And sleeping for imports between refusals** | 760 | 43% | 1 |
+
+**Failed fix.** The second row went in first. In three more runs, 3 to 91% of its attempts had no reply, and the replica was benched one to three times in each. So imports go first, and at this size the gain is within the noise.
 
 **Why the rest stays.** Half of the loop's time is now the kernel's reading and writing. A round takes the connections times that cost, so some core is always too slow for 2 s. Only a closed port refuses for free, and that would shut out gateways and modest clients too.
-Refusals and imports need the same time, and the last row shows what happens if imports get it first. If such a flood meets a cold replica that is also catching up, it may reply to nothing in time, as in two runs with a shorter warm-up.
+Refusals and imports need the same time. If such a flood meets a cold replica that is also catching up, it may reply to nothing in time, as in two runs with a shorter warm-up.
 JSON-RPC is still parsed, since its refusal names the call. A gateway in front avoids all of this.
 
 **Tried without a gain.** Longer slices for answers after a long round. The replica answered under ten requests a second either way.
 
-**Tests.** `FloodTest`. One of its tests is expected to fail, as is `ImportsFirstTest.loopGivesWayToAChosenBlockDuringALongRoundOfRefusals`.
+**Tests.** `FloodTest`. One of its tests is expected to fail.

@@ -21,6 +21,9 @@ public interface Backend {
     /** Whether a query would be answered now, as far as is known. */
     boolean ready();
 
+    /** The port has refused a request for lack of time. It may sleep, since refusals too must leave imports theirs. */
+    default void refusedUnread() {}
+
     /** Only a replica has any. */
     default ImportState imports() {
         return ImportState.CURRENT;

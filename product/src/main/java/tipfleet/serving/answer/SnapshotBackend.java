@@ -80,6 +80,12 @@ public final class SnapshotBackend implements Backend {
         return source.importsFirst.state();
     }
 
+    @Override
+    public void refusedUnread() {
+        source.importsFirst.overloaded(System.nanoTime());
+        giveWayToImports();
+    }
+
     /** An idle replica does not poll, and its lease says only that it reaches the leader. So the check proves the tip. */
     @Override
     public void checkReady(Consumer<Boolean> callback) {

@@ -384,7 +384,11 @@ final class ClientConnection {
             case Route.Ungated route -> dispatcher.respond(pending, route, surplus);
             case Route.Gated _ when surplus -> pending.refused(Refusals.CONNECTIONS);
             case Route.Gated _ when refusesAsLost(request) -> pending.refused(Refusals.LEDGER_LOST);
-            case Route.Gated route when route.equals(OrdinaryRequests.UNREAD) -> pending.refused(Refusals.OVERLOADED);
+            case Route.Gated route
+            when route.equals(OrdinaryRequests.UNREAD) -> {
+                pending.refused(Refusals.OVERLOADED);
+                dispatcher.backend.refusedUnread();
+            }
             case Route.Rpc _, Route.Translated _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
             case Route.Gated route -> {
                 Call call = new Call(

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ImportsFirst.Lack;
-import tipfleet.testing.KnownIssue;
 
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
@@ -124,23 +123,6 @@ class ImportsFirstTest {
         miss(19);
 
         assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
-    }
-
-    /** A round of refusals pays only when it ends, since sleeps inside it would make those refusals later still. */
-    @Test
-    void loopGivesWayToAChosenBlockDuringALongRoundOfRefusals() throws Exception {
-        importsFirst.setLacking(Lack.TIP, true);
-
-        long sleeps = loop.submit(() -> {
-                    long before = sleepsOf(Thread.currentThread());
-                    for (int refusal = 0; refusal < 400; refusal++) {
-                        work();
-                    }
-                    return sleepsOf(Thread.currentThread()) - before;
-                })
-                .get();
-
-        KnownIssue.shows(() -> assertThat(sleeps).isPositive());
     }
 
     private void miss(int blocks) {

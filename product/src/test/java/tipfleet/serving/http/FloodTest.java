@@ -38,6 +38,7 @@ class FloodTest implements Backend {
             List.of(),
             loop);
     private final List<Wire> crowd = new ArrayList<>();
+    private final AtomicInteger chancesForImports = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
 
     @BeforeEach
@@ -71,6 +72,7 @@ class FloodTest implements Backend {
         assertThat(calls.get() * SLOW.toMillis()).as("the time spent on calls").isLessThan(1700);
         assertThat(refusedUnread).isEqualTo(CROWD - calls.get());
         assertThat(crowd.getFirst().get("/v1/blocks/x").status()).isEqualTo(400);
+        assertThat(chancesForImports).hasValue(refusedUnread);
     }
 
     /** JSON-RPC's refusal must name the call, so it is parsed. On a core that is slow enough, any refusal costs as much. */
@@ -105,6 +107,11 @@ class FloodTest implements Backend {
             LockSupport.parkNanos(end - System.nanoTime());
         }
         recipient.refused(Refusals.NOT_READY);
+    }
+
+    @Override
+    public void refusedUnread() {
+        chancesForImports.incrementAndGet();
     }
 
     @Override
