@@ -1154,6 +1154,19 @@ class FeedNodeTest {
     }
 
     @Test
+    void aFeedThatStartedWithNoLeaderOffersTheForkThatItRefusedMeanwhile() throws Exception {
+        Block rival = blocks.child(serve(3).get(1), 1);
+        feed.close();
+        coordinator.cutOff = true;
+        launchFeed("feed", archive);
+        assertThat(retryableCodeWithin(EVENTUALLY, rival, "")).isEqualTo("coordinator_away");
+
+        coordinator.elect();
+
+        awaitOffers(rival);
+    }
+
+    @Test
     void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause() {
         coordinator.cutOff = true;
         Block unheard = blocks.child(first, 1);
@@ -1320,13 +1333,17 @@ class FeedNodeTest {
         startFeed(folder, archive);
     }
 
-    private void startFeed(String folder, ObjectStore store) throws IOException {
+    private void launchFeed(String folder, ObjectStore store) throws IOException {
         int port = FreePorts.findRange(Ports.PER_NODE);
         data = directory.resolve(folder);
         feed = FeedNode.start(
                 new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0), network, store);
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
+    }
+
+    private void startFeed(String folder, ObjectStore store) throws IOException {
+        launchFeed(folder, store);
         await("the feed has the chain")
                 .atMost(EVENTUALLY)
                 .pollDelay(Duration.ZERO)

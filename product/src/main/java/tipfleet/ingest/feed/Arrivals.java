@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
@@ -46,6 +48,7 @@ final class Arrivals {
         private volatile boolean awaited = true;
         private volatile @Nullable ForkOffer offer;
         private volatile List<BlockHeader> line = List.of();
+        private volatile @Nullable Function<Chain, @Nullable ForkOffer> lateOffer;
         private volatile boolean judged;
 
         /** A post that began later has got its 202, and this one has not moved since. */
@@ -74,6 +77,11 @@ final class Arrivals {
         /** The leader hears of that fork if this post fails or hangs. */
         void offers(@Nullable ForkOffer fork) {
             offer = fork;
+        }
+
+        /** For a post that came while the feed knew no head, or only a step of a rewind. If it fails, the next true head decides. */
+        void mayOffer(Function<Chain, @Nullable ForkOffer> fork) {
+            lateOffer = fork;
         }
 
         /** Whether an earlier post has yet to be judged, and so may be bringing this one's parent. */
@@ -114,6 +122,7 @@ final class Arrivals {
                 }
                 refused |= awaited;
                 awaited = false;
+                undecided = lateOffer != null && offer == null ? this : undecided;
                 rejected();
             }
         }
@@ -173,6 +182,7 @@ final class Arrivals {
     private @Nullable Long acceptedAgeNanos;
     private @Nullable WaitingFork waiting;
 
+    private @Nullable Arrival undecided;
     private @Nullable WaitingFork told;
     private long toldNanos;
 
@@ -247,6 +257,11 @@ final class Arrivals {
             } else if (fork != null && post.isStuck()) {
                 forkWaits(fork, post.beganNanos);
             }
+        }
+        if (undecided != null && reachesLeader && chain.rewind() == null) {
+            undecided.offers(Objects.requireNonNull(undecided.lateOffer).apply(chain));
+            undecided.rejected();
+            undecided = null;
         }
         PostNews.Fork fork =
                 waiting == null ? null : new PostNews.Fork(waiting.offer(), clock.getAsLong() - waiting.sinceNanos());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -153,8 +154,13 @@ final class Intake {
 
     private static void offerIfFork(
             List<BlockInfo> line, PostTerms terms, Chain chain, boolean neverServed, Arrivals.Arrival arrival) {
-        if (ForkOffers.leavesHead(line, terms, chain, neverServed)) {
-            arrival.offers(ForkOffer.of(line.getLast(), chain));
+        Function<Chain, @Nullable ForkOffer> offer = seen ->
+                ForkOffers.leavesHead(line, terms, seen, neverServed) ? ForkOffer.of(line.getLast(), seen) : null;
+        ForkOffer now = chain.rewind() == null ? offer.apply(chain) : null;
+        if (now != null) {
+            arrival.offers(now);
+        } else if (!terms.staged() && (chain.head() == null || chain.rewind() != null)) {
+            arrival.mayOffer(offer);
         }
     }
 

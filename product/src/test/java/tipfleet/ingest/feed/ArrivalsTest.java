@@ -159,6 +159,22 @@ class ArrivalsTest {
     }
 
     @Test
+    void aPostThatFailedWhileTheFeedKnewNoHeadIsJudgedWhenItDoes() {
+        try (var post = begin()) {
+            post.mayOffer(seen -> ForkOffer.of(half, seen));
+            post.failed();
+        }
+        assertThat(arrivals.news(Chain.EMPTY, 0, null, false, List.of(), List.of())
+                        .fork())
+                .isNull();
+
+        now += SECOND;
+
+        assertThat(news().fork()).isEqualTo(new PostNews.Fork(ForkOffer.of(half, chain), SECOND));
+        assertThat(news().fork()).isNull();
+    }
+
+    @Test
     void aFeedThatWouldNotNoticeAPostVouchesForNoSilence() {
         Runnable overdue = arrivals.probe();
         assertThat(arrivals.holdBranch()).isTrue();
