@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -77,16 +80,9 @@ class BalancerFilesIT {
     @ParameterizedTest
     @ValueSource(strings = {"haproxy", "nginx"})
     void aReplicaThatHangsUpOrIsSilentToTheLastBringsARefusal(String balancer) throws Exception {
-        HttpServer replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        HttpServer replica = readyReplica();
         replica.createContext("/", HttpExchange::close);
         replica.createContext("/silent", _ -> {});
-        replica.createContext("/health/ready", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("{\"status\":\"ready\"}".getBytes(StandardCharsets.UTF_8));
-            }
-        });
-        replica.start();
         int port = FreePorts.findRange(1);
         try (Child _ = start(balancer, replica.getAddress().getPort(), port)) {
             await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
@@ -155,6 +151,8 @@ class BalancerFilesIT {
             }
             assertThat(open.size()).isGreaterThan(4990);
             assertThat(send(port, Wire.request("GET", "/v1/tip"))).isEqualTo(200);
+            assertThat(send(port, Wire.request("GET", "/v1/tip", "Upgrade: h2c")))
+                    .isEqualTo(200);
         } finally {
             for (Wire wire : open) {
                 wire.close();
@@ -183,6 +181,68 @@ class BalancerFilesIT {
                 wire.close();
             }
         }
+    }
+
+    @Test
+    void streamsThatShareConnectionsAreCountedToo() throws Exception {
+        Queue<OutputStream> streams = new ConcurrentLinkedQueue<>();
+        HttpServer replica = readyReplica();
+        replica.createContext("/v1/stream", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+            streams.add(exchange.getResponseBody());
+        });
+        List<Wire> open = new ArrayList<>();
+        int port = FreePorts.findRange(1);
+        try (Child _ = start("haproxy", replica.getAddress().getPort(), port)) {
+            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
+            while (open.size() < 40) {
+                open.add(new Wire(port, "127.0.0.2").send(hundredStreamsOverHttp2()));
+                await().pollInterval(Duration.ofMillis(10)).until(() -> keepAlive(streams) >= 100 * open.size());
+            }
+
+            for (String from : List.of("127.0.0.2", "127.0.0.3")) {
+                try (Wire next = new Wire(port, from)) {
+                    assertThat(next.get("/v1/stream").status()).isEqualTo(from.equals("127.0.0.2") ? 503 : 200);
+                }
+            }
+        } finally {
+            replica.stop(0);
+            for (Wire wire : open) {
+                wire.close();
+            }
+        }
+    }
+
+    /** Returns how many there are. */
+    private static int keepAlive(Queue<OutputStream> streams) throws IOException {
+        for (OutputStream stream : streams) {
+            stream.write('\n');
+            stream.flush();
+        }
+        return streams.size();
+    }
+
+    private static HttpServer readyReplica() throws IOException {
+        HttpServer replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+        replica.createContext("/health/ready", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"status\":\"ready\"}".getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        replica.start();
+        return replica;
+    }
+
+    private static String hundredStreamsOverHttp2() {
+        // In HPACK: GET, http, the authority "test", and the path.
+        String fields = "\202\206\1\4test\4\12/v1/stream";
+        StringBuilder frames = new StringBuilder("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0");
+        for (int stream = 1; stream < 200; stream += 2) {
+            frames.append("\0\0%c\1\5\0\0\0%c%s".formatted(fields.length(), stream, fields));
+        }
+        return frames.toString();
     }
 
     /** False if the WebSocket is refused. An event stream must then be refused too. */
