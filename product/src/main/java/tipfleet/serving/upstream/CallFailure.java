@@ -14,14 +14,14 @@ import tools.jackson.databind.node.ObjectNode;
 enum CallFailure {
     REVERT("execution reverted", "(execution)?revert"),
     OUT_OF_GAS("out of gas", "outofgas|(memory|memorylimit|invalidoperand)OOG|gasuintoverflow"),
-    INVALID_OPCODE("invalid opcode", "invalid(FE)?opcode|opcodenotfound|badinstruction|notactivated"),
+    INVALID_OPCODE("invalid opcode", "invalid(FE)?opcode|opcodenotfound|badinstruction|EVMerrornotactivated"),
     INVALID_JUMP("invalid jump destination", "(invalid|bad)jump"),
     STACK_UNDERFLOW("stack underflow", "stackunderflow"),
     STACK_OVERFLOW("stack limit reached", "stack(overflow|limit)"),
     OUT_OF_BOUNDS("return data out of bounds", "returndataoutofbounds|outofoffset"),
     NO_FUNDS(
             "insufficient funds for gas * price + value",
-            "insufficientfundsfor(gas|transfer)|insufficientsenderbalance|outoffund"),
+            "insufficientfundsfor(gas|transfer)|insufficientsenderbalance|EVMerroroutoffund"),
     LOW_FEE("max fee per gas less than block base fee", "(maxfeepergas|feecap)lessthanblockbasefee"),
     LOW_GAS("intrinsic gas too low", "intrinsicgastoolow");
 

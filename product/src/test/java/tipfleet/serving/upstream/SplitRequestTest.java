@@ -249,6 +249,8 @@ class SplitRequestTest {
                 "daily request limit reached",
                 "see the instructions",
                 "index out of bounds",
+                "Out of funds: top up your plan",
+                "not activated: confirm your key",
                 "EVM error: database"
             })
     void aProvidersOwnErrorIsNoFailureOfTheToken(String error) throws InterruptedException {
