@@ -24,4 +24,19 @@ Then 80 queries were asked, once during the sealing and once of that empty repli
 | A count, and a search for a rare key, seconds after the posts | Refused three times each, [while the new blocks' logs were read](bugs/serving/restart-refuses-histories.md) by the look of it. The empty replica answered both |
 | Another client's balance, 1,272 times meanwhile | None refused; the longest took 0.59 s |
 
-**Not tried:** a rewind, a backfill, a fold, streams, token balances, a block's payments, searches between owners, and a slow archive. Only statuses and the lengths of lists were checked.
+## A second run
+
+The same 256 blocks lay above 16,100 small ones, and 0.7.0 imported them. The fleet had two replicas with disks of 1.5 GB, and a gateway with a stand-in for its upstream node. They shared four cores with builds.
+
+| Job | Result |
+| --- | --- |
+| The backfill of `TOTALS` | Under 5 minutes. The count was then exactly right, at 10,256,940 |
+| A block's 120,000 payments; a token's balance | 2.6 s; 0.4 s |
+| A stream from below those blocks | All 340 headers, at once |
+| A rewind that gave up 155 of those blocks | 23 s. The count was right 2 s later, at 4,056,100 |
+| The 80 queries, before and after it | As in the first run. One list of 10,000 rows was refused once, and then answered |
+| Another client's balance, 3,400 times | None refused; the longest took 2.7 s |
+
+No replica logged a warning. Apart from the counts, only statuses and the lengths of lists were checked.
+
+**Not tried:** a fold, a backfill of `EVENTS` or `ASSETS`, searches between owners, and a slow archive.

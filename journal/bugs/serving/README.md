@@ -97,6 +97,8 @@
 - [Queries did not give way to imports under a quota, and gave way to a lost block for ever](imports-ignore-the-quota.md)
 - [A request could wait for proofs of the tip past its deadline](proof-outlasts-the-deadline.md)
 - [One refusal of a shared turn became a call for every client](streams-multiply-an-overload.md)
+- [`lost=serve` was ignored beside another parameter](lost-serve-needs-exact-url.md)
+- [An Etherscan list of 10,000 rows cost as much as a short first page](long-etherscan-list-costs-a-page.md)
 - [A stream sent `finalized` for a branch that the fleet knew to be dead](finalized-sent-while-lost.md)
 - [Streams ended because the client whose turn they shared was greedy](shared-turn-waits-behind-greedy-client.md)
 - [HAProxy hid a lost ledger, and nginx refused Etherscan's requests in the wrong form](balancers-hide-refusals.md)

@@ -1,5 +1,6 @@
 // Credits each payment to some addresses once, by the steps of "Crediting each deposit once" in docs/api.md.
 // Usage: deposits.js URL ADDRESSES_FILE BOOKS_FILE. The second stands in for a database, and is replaced whole at each step.
+import { once } from "node:events";
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { EventSource, type FetchLike } from "eventsource";
@@ -78,39 +79,38 @@ async function handle(books: Books, event: string, text: string): Promise<Books>
   });
 }
 
-/** A stream sends something each second, so this ends one that has been silent for three. */
-const fetchUntilSilent: FetchLike = async (target, init) => {
-  const silence = new AbortController();
-  const timer = setTimeout(() => {
-    silence.abort(new Error("the stream is silent"));
-  }, 3000);
-  const signal = AbortSignal.any([init.signal as AbortSignal, silence.signal]);
-  const response = await fetch(target, { ...init, signal });
-  const watchedBody = new TransformStream({
-    transform(chunk, out) {
-      timer.refresh();
-      out.enqueue(chunk);
-    },
-  });
-  return new Response(response.body?.pipeThrough(watchedBody), response);
-};
+/** A stream sends something each second, so this reports one that has been silent for three. */
+function fetchWatched(onSilence: () => void): FetchLike {
+  return async (target, init) => {
+    const timer = setTimeout(onSilence, 3000);
+    const response = await fetch(target, init);
+    const watchedBody = new TransformStream({
+      transform(chunk, out) {
+        timer.refresh();
+        out.enqueue(chunk);
+      },
+    });
+    return new Response(response.body?.pipeThrough(watchedBody), response);
+  };
+}
 
 /** Handles one stream's events in order, until anything fails. */
 async function follow(): Promise<void> {
   let books = Promise.resolve(await load());
   const { height, hash } = (await books).checkpoint;
+  const ended = new EventTarget();
+  const fail = () => ended.dispatchEvent(new Event("end"));
   const stream = new EventSource(`${url}/v1/stream?blocks=all&after=${String(height)}:${hash}`, {
-    fetch: fetchUntilSilent,
+    fetch: fetchWatched(fail),
   });
-  await new Promise((failed) => {
-    stream.onerror = failed;
-    for (const event of ["block", "fork", "finalized", "lost", "unavailable"]) {
-      stream.addEventListener(event, (message) => {
-        books = books.then((before) => handle(before, event, message.data as string));
-        books.catch(failed);
-      });
-    }
-  });
+  stream.onerror = fail;
+  for (const event of ["block", "fork", "finalized", "lost", "unavailable"]) {
+    stream.addEventListener(event, (message) => {
+      books = books.then((before) => handle(before, event, message.data as string));
+      books.catch(fail);
+    });
+  }
+  await once(ended, "end");
   stream.close();
   await books;
 }

@@ -142,7 +142,7 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
 
     @Override
     public CostClass cost() {
-        return CostClass.PAGE;
+        return skip > 0 || count > 100 ? CostClass.SCAN : CostClass.PAGE;
     }
 
     @Override

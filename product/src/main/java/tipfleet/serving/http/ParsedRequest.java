@@ -1,5 +1,6 @@
 package tipfleet.serving.http;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.api.Route;
@@ -58,7 +59,7 @@ record ParsedRequest(
 
     /** Whether it asks to be answered even from a dead branch, as a publisher must before it can bring the fleet back. */
     boolean takesLostLedger() {
-        return target.equals("/rpc?lost=serve");
+        return target.startsWith("/rpc?") && List.of(target.split("[?&]", -1)).contains("lost=serve");
     }
 
     boolean acceptsGzip() {

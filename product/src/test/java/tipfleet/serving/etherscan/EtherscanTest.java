@@ -6,6 +6,7 @@ import static tipfleet.serving.api.Sample.A8;
 import static tipfleet.serving.api.Sample.ALICE;
 import static tipfleet.serving.api.Sample.BOB;
 
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -16,12 +17,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.query.CostClass;
 
 /** What {@code ExplorerIT}'s real clients do not ask. */
 class EtherscanTest {
@@ -38,6 +42,15 @@ class EtherscanTest {
         Wire.Response response = replica.get("/api?module=logs&action=getLogs&address=" + BOB + "&" + range);
 
         assertThat(response.json().get("result").asArray().isEmpty()).isEqualTo(!hasLogs);
+    }
+
+    @Test
+    void onlyAShortFirstPageCostsAsLittleAsOne() {
+        String list = "/api?module=account&action=txlist&address=0x" + "ab".repeat(20);
+
+        assertThat(List.of("&page=1&offset=100", "&page=2&offset=100", "&page=1&offset=101", ""))
+                .map(paging -> ((Route.Gated) Etherscan.route(HttpMethod.GET, list + paging, Bytes.EMPTY)).cost())
+                .containsExactly(CostClass.PAGE, CostClass.SCAN, CostClass.SCAN, CostClass.SCAN);
     }
 
     @Test

@@ -98,6 +98,8 @@ class LostLedgerTest {
         }
         assertThat(warned(port, CALL, 429)).contains("-32005", "ledger_lost");
         assertThat(warned(port, CALL.replace("/rpc", "/rpc?lost=serve"), 200)).contains("0x9");
+        assertThat(warned(port, CALL.replace("/rpc", "/rpc?apikey=k&lost=serve"), 200))
+                .contains("0x9");
         try (Wire browser = new Wire(port)) {
             browser.send(Wire.request("GET", "/v1/stream", "Accept: text/event-stream"));
             assertThat(browser.readHead().headers()).containsEntry("Ledger-Lost", "true");
