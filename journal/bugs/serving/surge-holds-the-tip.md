@@ -10,7 +10,7 @@ Found by the model that fixed [the lasting overload](overload-outlasts-its-surge
 - Renewals waited in that queue too, so the replica left the roster for a moment. All 90 links then closed, and shook hands again.
 
 **Fix.** The replica decides, in `ImportPace`. Each call books a turn at a rate that halves every 150 ms, and its reply tells the link to pause until then. That begins when a busy replica has stored nothing for a second, or lacks the chosen block, or imports while its links lag.
-Gateways mark the calls that follow a lag of over 100 ms. The gateway's state for a late replica is gone. The 2 s of idle time are a sliding window, and beside lag a quarter of a second will do.
+Gateways mark the calls that follow a lag of over 100 ms. The gateway's state for a late replica is gone. While links lag or a block is late, idle time is read four times a second, and beside lag one such reading will do.
 Over 16 links resend after 3 ms for each, up to TCP's usual 200. A gateway keeps a link for 5 s after its replica has left.
 
 | Two surges in each run; a block comes every 2 s | The tip stood, s | Times that a replica left and came back |
@@ -24,6 +24,8 @@ In the last run no block took over 2.8 s from its registration to the tip. Its s
 The gateways and clients had three cores and often filled them, so these runs cannot judge how long refusals take.
 
 **Rejected.** Judging by a block's age would refuse most calls during every fork on a small machine. A cap at the rate that was last carried would refuse the load of a lost zone.
+
+**Failed fix.** Reading it that often at all times took 3 to 5 ms a reading in cold code, often on the query thread. That is a twentieth of a quarter-core quota.
 
 **Cost.** A lost packet on one of 90 links is resent after 200 ms, and not 90. After a replica has caught up, a link may go on pausing for up to 2 s.
 

@@ -17,7 +17,7 @@ public final class Headroom {
     /** Blocks come in bursts about this far apart, so a shorter look would see only a burst or only a calm. */
     private static final long PERIOD_NANOS = 2_000_000_000;
 
-    /** The look moves on by this much at a time, so that a sudden load shows within the period. */
+    /** A reading takes milliseconds while its code is cold, so only {@link #isBusyNow} takes them this often. */
     private static final long STEP_NANOS = PERIOD_NANOS / 8;
 
     /** A small core moves 150 to 250 MB a second, so a transfer at this rate leaves about half of what was idle. */
@@ -72,7 +72,7 @@ public final class Headroom {
 
     /** The same for only the last quarter of a second or so. Any import makes it true, so it takes another sign to call it an overload. */
     public static synchronized boolean isBusyNow() {
-        idleShare();
+        readIfOlder(STEP_NANOS);
         return lastIdleShare < BUSY_UNDER_IDLE && ownShare > LEAST_OWN_SHARE;
     }
 
@@ -87,9 +87,14 @@ public final class Headroom {
 
     /** From 0 to 1, over the last period. Readings are taken only at calls, so a rare caller gets a long mean. */
     public static synchronized double idleShare() {
+        readIfOlder(PERIOD_NANOS);
+        return idleShare;
+    }
+
+    private static void readIfOlder(long ageNanos) {
         long nowNanos = System.nanoTime();
         Reading last = READINGS.peekLast();
-        if (last == null || nowNanos - last.nanos() >= STEP_NANOS) {
+        if (last == null || nowNanos - last.nanos() >= ageNanos) {
             try {
                 READINGS.add(read(last, nowNanos));
                 lastIdleShare = last == null ? 1 : READINGS.getLast().idleShareSince(last);
@@ -98,7 +103,6 @@ public final class Headroom {
                 LOG.debug("cannot read the processor's times, as when descriptors have run out", e);
             }
         }
-        return idleShare;
     }
 
     /** The JDK gives its loads since they were last asked for, and under a container's quota as parts of that. */

@@ -26,6 +26,7 @@ import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.PeerLevels;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Headroom;
+import tipfleet.serving.admission.ImportState;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
@@ -321,8 +322,9 @@ final class GatewayLink extends LinkFrames.Reader {
 
         if (takesWindows) {
             windowDue = false;
-            boolean busy = Headroom.isBusy() || (account.mostLinksLag() && Headroom.isBusyNow());
-            LinkWindow window = account.window(busy, backend.imports());
+            ImportState imports = backend.imports();
+            boolean busyNow = (account.mostLinksLag() || imports == ImportState.LATE) && Headroom.isBusyNow();
+            LinkWindow window = account.window(Headroom.isBusy() || (busyNow && account.mostLinksLag()), imports);
             window.write(whole);
             if (window.resendNanos() != resendNanos) {
                 resendNanos = window.resendNanos();
