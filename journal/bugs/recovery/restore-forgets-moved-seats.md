@@ -7,6 +7,8 @@ No tip was lost, and no answer was wrong.
 
 **Fix.** An empty node that its peers ignore takes the archive's move of its own seat, if that leads to its own address. It then introduces itself again, and its peers look the move up as they would any dialler's. A move is so taken only if a running node is where it leads, which no lost site's is.
 
-**What is left.** A node that starts only after the restore needs `members replace` again, as its log says.
+**A second restore left it out again**, as a model that read the code saw. The kept move was stored with the restores from before, so it counted as a lost site's until some node restarted. A node now stores its moves again when their [origin](moves-of-a-left-host.md) changes.
 
-**Test.** `PeerLinksTest.aRestoreKeepsTheMoveOfAnEmptyNodeThatRunsWhereItLeads`.
+**What is left.** A node that starts only after `restore --force` needs `members replace` again, as its log says.
+
+**Tests.** `PeerLinksTest.aRestoreKeepsTheMoveOfAnEmptyNodeThatRunsWhereItLeads` and `MovesTest.aMoveThatOutlastsARestoreIsStoredAgainAsTheRestoredFleets`.

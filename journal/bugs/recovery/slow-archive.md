@@ -12,4 +12,4 @@ Found by a model that tested the core. With a coordinator node down, [a tip need
 and a failed record still brings a new check. `RestoresModel` holds with the founder's word. `FoundingTest.aNewLeaderRecordsAtOnceIfTheLastOneCould` shows it.
 
 **That did not meet the 3 s.** At 0.4 s a request the tip took 4.3 s on a busy machine, where it had taken 4.0 to 5.6 s. The new leader's own record, its log pages and the next tip's record are ten requests in a row. By arithmetic, two records side by side would still take about 3 s after the
-dead replica is left out, so I did not build that. No design meets a fixed time on every archive: with a node down a tip must be in the archive before it starts, or one old disk could lose it. `RecoveryLimitsTest` has a test that is expected to fail.
+dead replica is left out, so I did not build that. Nor did I let the first choice share the leader's first record: that saves one only if a block is already waiting, and puts off the look for a rival. No design meets a fixed time on every archive: with a node down a tip must be in the archive before it starts, or one old disk could lose it. `RecoveryLimitsTest` has a test that is expected to fail.

@@ -58,6 +58,8 @@ public final class ArchivedMoves implements AutoCloseable {
      */
     void start(Supplier<CompletableFuture<Boolean>> isLeft) {
         register.onChange(news::release);
+        // The stored copies of moves that outlast a restore lack its id, and so count as the lost site's.
+        register.onNewOrigin(news::release);
         uploader.execute(() -> keepUploading(isLeft));
     }
 

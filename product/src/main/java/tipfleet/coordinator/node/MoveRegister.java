@@ -31,6 +31,7 @@ final class MoveRegister {
     private final Path file;
     private final AddressBook book;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> originListeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
     private volatile boolean inherited;
     private volatile boolean secondHand;
@@ -61,7 +62,16 @@ final class MoveRegister {
     }
 
     void setOrigin(List<Long> restores) {
+        boolean differs = !restores.equals(origin);
         origin = restores;
+        if (differs) {
+            originListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** The listener runs on any thread, and must not block. */
+    void onNewOrigin(Runnable listener) {
+        originListeners.add(listener);
     }
 
     /** Whether it has moves of a history that the last of those restores has given up. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.coordinator.raft.Generation;
@@ -187,6 +188,28 @@ class MovesTest {
             moves.requireKnown();
 
             await().atMost(Duration.ofMinutes(1)).until(stored, found -> !found.isEmpty());
+        }
+    }
+
+    @Test
+    void aMoveThatOutlastsARestoreIsStoredAgainAsTheRestoredFleets() throws IOException {
+        MoveRegister kept = register("kept");
+        kept.learn(List.of(MOVE));
+        List<Long> restores = new CopyOnWriteArrayList<>();
+        MoveRegister emptied = register("emptied");
+        try (ArchivedMoves moves =
+                new ArchivedMoves(archive, kept, () -> CompletableFuture.completedFuture(List.copyOf(restores)))) {
+            moves.start(() -> CompletableFuture.completedFuture(false));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5)).isEmpty());
+
+            restores.add(1L);
+            kept.setOrigin(List.of(1L));
+
+            await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+                archived(emptied, 1L).learnIfStored(MOVE);
+                assertThat(emptied.book().moves()).containsExactly(MOVE);
+            });
         }
     }
 
