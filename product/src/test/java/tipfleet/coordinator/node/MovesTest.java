@@ -201,7 +201,8 @@ class MovesTest {
                 new ArchivedMoves(archive, kept, () -> CompletableFuture.completedFuture(List.copyOf(restores)))) {
             moves.start(() -> CompletableFuture.completedFuture(false));
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> !archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5)).isEmpty());
+                    .until(() -> !archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))
+                            .isEmpty());
 
             restores.add(1L);
             kept.setOrigin(List.of(1L));
