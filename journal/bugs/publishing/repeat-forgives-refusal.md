@@ -7,8 +7,8 @@ A publisher that turned to a cut-off feed had the same result, since that feed k
 
 **Fix.** For 10 s a feed tells the leader of the highest refused block that may follow the branch, and the branch waits until it has that height. A body that was refused unread may be any block.
 The model then found a second way: one publisher's repeat of an earlier block ended the wait for a feed that had died with another's post. So only the newest block's 202 ends trouble.
-A feed that does not know a plain post's parent asks the leader at once, and refuses if it has been out of touch for 0.9 s. And the leader no longer tells a feed of 0.7.0 that a provisional block is missing, which would ask for a repeat.
+If a post's parent is unknown or provisional, the feed asks the leader at once, and refuses if it has been out of touch for 0.9 s. A first version did so only for plain posts with unknown parents, and a second model split bursts in four other ways. And the leader no longer tells a feed of 0.7.0 that a provisional block is missing, which would ask for a repeat.
 
-**Cost.** A shorter fork waits up to 10 s after any `feed_busy`. In an election, a plain post that is ahead of its parent gets 503, where it used to wait.
+**Cost.** A shorter fork waits up to 10 s after any `feed_busy`. In an election, a post of a burst, or one that is ahead of its parent, gets 503, where it used to wait.
 
 **Tests.** `BurstModel`, `ArrivalsTest`, `CoordinatorTest.noRepeatAnswersTheRefusalOfAHigherBlockThoughItsFeedHasDied` and `FeedNodeTest.aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause`.

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
@@ -1070,9 +1071,15 @@ class FeedNodeTest {
     @Test
     void aBurstWhoseBlocksShareRequestsIsProvisionalUntilItOutgrowsTheHead() throws Exception {
         coordinator.maxAhead = 100;
+        coordinator.raiseLevel();
         List<Block> old = line(first, 4);
         client.publishBranch(old, PostTerms.HEAD);
         List<Block> branch = line(first, 6);
+        assertRefused(
+                () -> client.publishBranch(branch.subList(0, 2), PostTerms.PLAIN.onlyAfter(first.hash())),
+                409,
+                "head_moved");
+        assertThat(client.ledger().staged()).isEmpty();
 
         client.publishBranch(
                 branch.subList(0, 2), PostTerms.PLAIN.onlyAfter(old.getLast().hash()));
@@ -1166,12 +1173,20 @@ class FeedNodeTest {
         awaitOffers(rival);
     }
 
-    @Test
-    void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause() {
-        coordinator.cutOff = true;
+    @ParameterizedTest
+    @CsvSource({"'', false", "?head=true, false", "?wait=tip, false", "'', true"})
+    void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause(String query, boolean sawItBegin) throws Exception {
+        client.publish(blocks.child(first, 1));
         Block unheard = blocks.child(first, 1);
+        if (sawItBegin) {
+            client.publish(unheard, PostTerms.PLAIN);
+        }
+        coordinator.cutOff = true;
+        await().atMost(EVENTUALLY)
+                .until(() ->
+                        catchThrowable(() -> api.get(url.resolve("/health/ready"), Map.class, EVENTUALLY)) != null);
 
-        assertThat(retryableCodeWithin(Duration.ofNanos(Timing.BRANCH_PAUSE), blocks.child(unheard, 1), ""))
+        assertThat(retryableCodeWithin(Duration.ofNanos(Timing.BRANCH_PAUSE), blocks.child(unheard, 1), query))
                 .isEqualTo("coordinator_away");
     }
 

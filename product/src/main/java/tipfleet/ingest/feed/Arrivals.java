@@ -79,7 +79,7 @@ final class Arrivals {
             offer = fork;
         }
 
-        /** For a post that came while the feed knew no head, or only a step of a rewind. If it fails, the next true head decides. */
+        /** For a post that is no fork as far as the feed knows. */
         void mayOffer(Function<Chain, @Nullable ForkOffer> fork) {
             lateOffer = fork;
         }
@@ -122,8 +122,14 @@ final class Arrivals {
                 }
                 refused |= awaited;
                 awaited = false;
-                undecided = lateOffer != null && offer == null ? this : undecided;
                 rejected();
+            }
+        }
+
+        /** It has failed while the feed did not know the head, so the next true head decides whether it offered a fork. */
+        void judgeLater() {
+            synchronized (Arrivals.this) {
+                undecided = lateOffer != null && offer == null ? this : undecided;
             }
         }
 

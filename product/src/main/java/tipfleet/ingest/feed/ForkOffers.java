@@ -54,6 +54,13 @@ final class ForkOffers {
         return chain.forks(first) && (chain.canAttach(first) || isRival);
     }
 
+    /** Whether the chain would remember that block if it were final. */
+    static boolean isProvedNew(BlockInfo block, Chain chain) {
+        return chain.known(block.hash()) == null
+                && chain.recentSettled().stream()
+                        .anyMatch(entry -> !entry.abandoned() && entry.block().height() < block.height());
+    }
+
     /** {@code POST /v1/ledger/fork}. */
     void takeReport(ApiCall call) throws IOException, InterruptedException {
         call.allowOnlyParameters();

@@ -93,7 +93,7 @@ final class Intake {
                 registrar.lastKnown(),
                 false,
                 arrival);
-        if (placement.mayWait()) {
+        if (!placement.staged() && !query.rewind()) {
             registrar.requireTouch(line.getFirst().block().parent());
         }
         if (!query.rewind()) {
@@ -155,11 +155,13 @@ final class Intake {
     private static void offerIfFork(
             List<BlockInfo> line, PostTerms terms, Chain chain, boolean neverServed, Arrivals.Arrival arrival) {
         Function<Chain, @Nullable ForkOffer> offer = seen ->
-                ForkOffers.leavesHead(line, terms, seen, neverServed) ? ForkOffer.of(line.getLast(), seen) : null;
+                ForkOffers.leavesHead(line, terms, seen, neverServed || ForkOffers.isProvedNew(line.getLast(), seen))
+                        ? ForkOffer.of(line.getLast(), seen)
+                        : null;
         ForkOffer now = chain.rewind() == null ? offer.apply(chain) : null;
         if (now != null) {
             arrival.offers(now);
-        } else if (!terms.staged() && (chain.head() == null || chain.rewind() != null)) {
+        } else if (!terms.staged()) {
             arrival.mayOffer(offer);
         }
     }
@@ -167,9 +169,8 @@ final class Intake {
     private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
-        List<BlockInfo> line = blocks.stream().map(Prepared::info).toList();
         for (Prepared block : blocks) {
-            PostTerms place = placement.within(line, block.info(), chain);
+            PostTerms place = block.info().equals(last) ? placement : placement.forAncestorsInRequest(chain);
             if (block.standing() != Standing.SETTLED) {
                 posts.add(new FromFeed.Register(block.info(), place, 0, block.checkedSettled(), null));
             }

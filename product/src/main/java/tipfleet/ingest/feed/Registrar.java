@@ -156,17 +156,22 @@ final class Registrar {
     }
 
     /**
-     * For a plain post whose parent this feed may have missed. The leader does not wait for a feed that lost touch before a burst's last
-     * 202, so to sit out that trouble would use up the publisher's pause. Throws unless the leader is heard now, or the parent is known.
+     * For a post that may go on with a burst. The leader does not wait for a feed that lost touch before a burst's last
+     * 202, so to sit out that trouble would use up the publisher's pause. Throws unless the leader is heard now, or the parent is known to be no burst's.
      */
     void requireTouch(Hash parent) throws InterruptedException {
-        if (nameInUse || chain.head() == null || chain.known(parent) != null) {
+        if (nameInUse || isOutsideBurst(parent, chain)) {
             return;
         }
         long before = heardNanos;
         locked(this::tellLeader);
         Duration left = Duration.ofNanos(before + Timing.SILENCE - System.nanoTime());
-        orAway(await(left, seen -> heardNanos != before || seen.known(parent) != null ? seen : null));
+        orAway(await(left, seen -> heardNanos != before || isOutsideBurst(parent, seen) ? seen : null));
+    }
+
+    private static boolean isOutsideBurst(Hash parent, Chain seen) {
+        BlockInfo known = seen.known(parent);
+        return known != null && !seen.isOnProvisionalBranch(known);
     }
 
     /** Asks the leader, since this feed may just have been paused. */
@@ -283,6 +288,9 @@ final class Registrar {
 
     void postFailed(Arrivals.Arrival arrival, boolean willRetry) {
         locked(() -> {
+            if (willRetry && (!isInTouch() || chain.rewind() != null)) {
+                arrival.judgeLater();
+            }
             if (willRetry) {
                 arrival.failed();
             } else {
@@ -367,7 +375,7 @@ final class Registrar {
         locked(() -> {
             report = latest;
             FromFeed.Heartbeat beat = beat();
-            isCurrent &= System.nanoTime() - heardNanos < Timing.SILENCE;
+            isCurrent = isInTouch();
             if (leader != null && !subscribed && System.nanoTime() - subscribeFromNanos >= 0) {
                 subscribe(leader);
             }
@@ -393,6 +401,10 @@ final class Registrar {
                 files.unconfirmed(),
                 archived.stream().map(BlockInfo::digest).toList());
         return new FromFeed.Heartbeat(files.all(), report, awaited, arrivals.holdBranch(), reports, posts);
+    }
+
+    private boolean isInTouch() {
+        return isCurrent && System.nanoTime() - heardNanos < Timing.SILENCE;
     }
 
     private void tellLeader() {

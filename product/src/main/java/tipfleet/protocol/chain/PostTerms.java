@@ -1,6 +1,5 @@
 package tipfleet.protocol.chain;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 
@@ -69,27 +68,13 @@ public record PostTerms(
     }
 
     /**
-     * How to post one block of a line that came in one request with these terms. Its ancestors are staged, unless the line is a piece of a burst:
-     * then each block is provisional, or the last would seem to end a run of {@code head=false}.
+     * How to post the blocks below this one in the same request. If nothing says that the branch ends there, the log makes those provisional
+     * that are no higher than the head. Else the last would seem to end a run of {@code head=false}.
      */
-    public PostTerms within(List<BlockInfo> line, BlockInfo block, Chain chain) {
-        boolean isLast = block.equals(line.getLast());
-        Registered head = chain.head();
-        boolean isBurst = mayWait
-                && head != null
-                && chain.level() >= FeatureLevel.ONE
-                && line.getLast().height() <= head.height()
-                && line.stream()
-                        .map(each -> chain.findStaged(each.parent()))
-                        .allMatch(parent -> parent == null || parent.provisional());
-        if (!isBurst) {
-            return isLast ? this : forAncestors();
-        }
-        PostTerms own = isLast ? this : with(forAncestors().finality());
-        // Each block takes its parent's place as the newest provisional one.
-        return after == null || chain.isHead(after) || block.equals(line.getFirst())
-                ? own
-                : own.onlyAfter(block.parent());
+    public PostTerms forAncestorsInRequest(Chain chain) {
+        PostTerms below = forAncestors();
+        return new PostTerms(
+                true, after, below.finality, false, afterOrder, mayWait && chain.level() >= FeatureLevel.TWO);
     }
 
     public PostTerms with(Finality marks) {

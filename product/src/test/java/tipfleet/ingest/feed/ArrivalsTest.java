@@ -162,7 +162,7 @@ class ArrivalsTest {
     void aPostThatFailedWhileTheFeedKnewNoHeadIsJudgedWhenItDoes() {
         try (var post = begin()) {
             post.mayOffer(seen -> ForkOffer.of(half, seen));
-            post.failed();
+            post.judgeLater();
         }
         assertThat(arrivals.news(Chain.EMPTY, 0, null, false, List.of(), List.of())
                         .fork())

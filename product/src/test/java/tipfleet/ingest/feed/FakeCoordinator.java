@@ -89,6 +89,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                 .toList();
     }
 
+    synchronized void raiseLevel() {
+        apply(new ChainEvent.LevelRaised(FeatureLevel.TWO));
+    }
+
     /** Only chooses the tip, until {@link #startTip}. */
     synchronized void chooseTip(Hash block) {
         ChainEvent move = chain.moveTip(block, FORK_WINDOW, chain.settledCount());
