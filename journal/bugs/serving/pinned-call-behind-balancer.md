@@ -8,12 +8,14 @@ Listed by a model that read the journal, as what [an earlier fix](pinned-call-er
 
 **A second** added the same method at a made-up block, as a sample of how the node says it. That [refused a method that the node lacks](pinned-call-of-missing-method.md) for ever.
 
-**Fix.** After an error, one batch has the probe, the call, and the call at `latest`. A balancer gives that to one node, so the probe speaks for the call. Some providers split batches, or take none.
-But no node lacks its own latest block, so an error that comes there too is not about a missing block, whatever its words. Near the tip, any other is refused.
+**A third** dropped the sample and the words, and refused any error near the tip that the call did not also get at `latest`. A model that tested it found two false refusals. A call can fail at one block alone, in words that we do not know.
+And geth aborts a heavy call after 5 s, so running it twice in one batch outlasted the wait. No single rule served both a lone node and a provider that splits batches.
 
-**What no design can fix.** A provider may give our call to a node that lags, every time, and our other questions to the rest. Its replies are then those of one healthy node that will not run this call at this block,
-as reth gives no proof below its head. One of the two must be served wrongly. Within 8 blocks of the tip we assume lag, so that the refusal ends by itself. Below that, the error is passed on, and names no block.
+**Fix.** After an error, one batch has the probe and the call. A balancer gives that to one node, so the probe speaks for the call. Some providers split batches, or take none. For those, the batch also has a trivial call of the same method
+at a made-up block, which shows how the node says that a block is missing, and at `latest`, which shows an error that is not about the block. The usual words remain as a last net. An unknown error is passed on.
 
-**Cost.** A call that the node will not run makes four calls there in two requests. It made three in three.
+**What no design can fix.** A provider may deal each call to nodes of several kinds, and give ours to one that lags, every time, and our other questions to the rest. Its replies are then those of one healthy node at which the call fails. Such an error names no block.
 
-**Tests.** In `SplitRequestTest`, `norIsOneInUnfamiliarWords` and `norIsOneFromANodeOfAnotherKindThanTheRest`.
+**Cost.** A call that the node will not run is made twice there, beside three trivial ones.
+
+**Tests.** In `SplitRequestTest`, `anUnfamiliarFailureIsPassedOnAfterTheCallHasRunTwice`, `norIsOneInUnfamiliarWords` and `norIsOneFromANodeOfAnotherKindThanTheRest`.

@@ -5,6 +5,6 @@ Found by a model that tested [an earlier fix](pinned-call-behind-balancer.md). W
 **Cause.** An error counted as "block missing" if it matched the same method's error at a made-up block, or a list of words. An error that does not depend on the block always matched.
 A provider that rejects a batch with an error for each call also looked like one that lacks the block.
 
-**Fix.** The sample and the list are gone. The call is repeated at `latest`, which no node lacks, and an error that comes there too is passed on. A batch counts only if the call's own reply in it is a result or the same error as before.
+**Fix.** The method is also tried at `latest`, which no node lacks, and an error that comes there too is passed on. A batch counts only if the call's own reply in it is a result or the same error as before.
 
 **Test.** `SplitRequestTest.aMethodThatTheNodeLacksGetsItsErrorAndNoAdviceToRetry`.

@@ -23,7 +23,14 @@ enum CallFailure {
             "insufficient funds for gas * price + value",
             "insufficientfundsfor(gas|transfer)|insufficientsenderbalance|EVMerroroutoffund"),
     LOW_FEE("max fee per gas less than block base fee", "(maxfeepergas|feecap)lessthanblockbasefee"),
-    LOW_GAS("intrinsic gas too low", "intrinsicgastoolow");
+    LOW_GAS("intrinsic gas too low", "intrinsicgastoolow|intrinsicgastoohighCallGasCostMore"),
+    LARGE_CODE("max code size exceeded", "maxcodesizeexceeded|CreateContractSizeLimit"),
+    LARGE_INIT_CODE("max initcode size exceeded", "maxinitcodesizeexceeded|CreateInitCodeSizeLimit"),
+    RESERVED_CODE("invalid code: must not begin with 0xef", "invalidcodemustnotbegin|CreateContractStartingWithEF"),
+    COLLISION("contract address collision", "contractaddresscollision|CreateCollision");
+
+    /** Anvil and reth begin so whenever the code has halted, and then name the reason, unless that is a fault of their own. */
+    private static final Pattern HALTED = Pattern.compile("EVM error:? (?!Fatal)[A-Z]\\w+.*");
 
     private static final int REVERTED = 3;
     private static final int FAILED = -32000;
@@ -50,7 +57,10 @@ enum CallFailure {
         return Stream.of(values())
                 .filter(failure -> failure.begins(said) || failure.begins(data))
                 .findFirst()
-                .map(failure -> failure == REVERT ? revertWithoutItsCode(said, data) : error(FAILED, failure.message));
+                .map(failure -> failure == REVERT ? revertWithoutItsCode(said, data) : error(FAILED, failure.message))
+                .or(() -> HALTED.matcher(said).matches()
+                        ? Optional.of(error(FAILED, "execution halted"))
+                        : Optional.empty());
     }
 
     private boolean begins(String text) {

@@ -2,16 +2,16 @@ package tipfleet.serving.upstream;
 
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -40,12 +40,8 @@ final class NodeCalls {
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;
 
-    /** Some providers deal even a batch among their nodes. One of those may lack a block this near the tip, though another has it. */
-    private static final int LAG_BLOCKS = 8;
-
+    private static final Map<String, String> UNKNOWN_BLOCK = Map.of("blockHash", "0x" + "5a".repeat(Hash.BYTES));
     private static final String NOBODY = new Address(0, 0, 0).toString();
-
-    private static final Pattern NUMBER = Pattern.compile("0x\\p{XDigit}++|\\b\\p{XDigit}++\\b");
 
     private static final int INTERNAL_ERROR = -32603;
 
@@ -102,26 +98,40 @@ final class NodeCalls {
         if (outcome.ofTip()) {
             return outcome;
         }
-        // No code or words tell a block that the node lacks from its other troubles. But every node has a latest block.
+        // No code tells a call that is wrong from a block that the node lacks, so ask things that cannot be wrong.
         // The block may have come since the call, and behind a balancer only one request is sure to meet one node.
-        List<RpcCall> questions = List.of(RpcCall.of("eth_getBalance", NOBODY, byHash), pinned, at(call, "latest"));
-        List<JsonNode> replies = ask(questions, PATIENCE).stream()
-                .flatMap(each -> each.reply().stream())
-                .toList();
+        List<RpcCall> questions = List.of(
+                RpcCall.of("eth_getBalance", NOBODY, byHash),
+                pinned,
+                trivial(call.method(), UNKNOWN_BLOCK),
+                trivial(call.method(), "latest"));
+        List<JsonNode> replies = new ArrayList<>();
+        ask(questions, PATIENCE).forEach(each -> each.reply().ifPresent(replies::add));
         if (replies.size() < questions.size()
-                || !(replies.get(1).has("result") || isSameError(replies.get(1), first))) {
+                || !(replies.get(1).has("result") || MissingBlock.isSameError(replies.get(1), first))) {
             // The node may have turned the batch down.
-            replies = List.of(replyOf(questions.get(0)), replyOf(pinned), replyOf(questions.get(2)));
+            replies.clear();
+            for (RpcCall question : questions) {
+                replies.add(replyOf(question));
+            }
         }
         CallOutcome again = outcomeOf(replies.get(1));
-        long depth = tip.height() - block.height();
-        boolean mayLag = replies.get(0).hasNonNull("result")
-                ? depth < LAG_BLOCKS && !isSameError(replies.get(1), replies.get(2))
-                : depth < RECENT_BLOCKS;
-        if (!again.ofTip() && mayLag) {
+        // Some providers deal even a batch among their nodes.
+        boolean lacksBlock = !replies.get(0).hasNonNull("result")
+                || MissingBlock.isSaidBy(replies.get(1), replies.get(2), replies.get(3));
+        if (!again.ofTip() && lacksBlock && tip.height() - block.height() < RECENT_BLOCKS) {
             throw noAnswer();
         }
         return again;
+    }
+
+    private static RpcCall trivial(String method, Object block) {
+        return switch (method) {
+            case "eth_call" -> RpcCall.of(method, Map.of("to", NOBODY), block);
+            case "eth_getStorageAt" -> RpcCall.of(method, NOBODY, "0x0", block);
+            case "eth_getProof" -> RpcCall.of(method, NOBODY, List.of(), block);
+            default -> RpcCall.of(method, NOBODY, block);
+        };
     }
 
     private static RpcCall at(Call call, Object block) {
@@ -131,15 +141,6 @@ final class NodeCalls {
             params.remove(place);
         }
         return new RpcCall(call.method(), params.insertPOJO(place, block));
-    }
-
-    /** Numbers aside, since a provider may name each request in its message. */
-    private static boolean isSameError(JsonNode one, JsonNode other) {
-        Function<JsonNode, String> words =
-                reply -> NUMBER.matcher(reply.at("/error/message").asString("")).replaceAll("");
-        return one.hasNonNull("error")
-                && one.at("/error/code").equals(other.at("/error/code"))
-                && words.apply(one).equals(words.apply(other));
     }
 
     private JsonNode replyOf(RpcCall call) throws InterruptedException {

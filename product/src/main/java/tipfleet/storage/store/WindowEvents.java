@@ -16,6 +16,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.duty.TaskStep;
@@ -29,6 +31,7 @@ import tipfleet.storage.search.SlowReads;
  * arrives, and a query reads only one that the task has not come to. Any thread may use it, and one calls {@link #step}.
  */
 final class WindowEvents {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowEvents.class);
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 4;
     private static final int TRANSACTIONS_PER_TURN = 512;
 
@@ -105,8 +108,13 @@ final class WindowEvents {
     /** For an import, which does a share of the task's work while that is behind. So a burst cannot leave histories ever more to wait for. */
     void keepUp(Set<IndexedBlock> window) {
         List<BlockInfo> unread = unread(window).toList();
-        if (unread.size() >= MOST_UNREAD) {
+        if (unread.size() < MOST_UNREAD) {
+            return;
+        }
+        try {
             unread.stream().filter(tried::add).findFirst().ifPresent(this::readAhead);
+        } catch (RuntimeException e) {
+            LOG.warn("an earlier block's logs could not be read; the import goes on", e);
         }
     }
 

@@ -189,6 +189,8 @@ class SplitRequestTest {
         "-32603, EVM error InvalidFEOpcode, -32000, invalid opcode",
         "-32000, 'invalid opcode: INVALID', -32000, invalid opcode",
         "-32000, 'failed with 5 gas: insufficient funds for gas * price + value: have 0', -32000, insufficient funds for gas * price + value",
+        "-32603, EVM error CreateContractSizeLimit, -32000, max code size exceeded",
+        "-32603, EVM error PrecompileError, -32000, execution halted",
         "-32000, execution reverted, 3, execution reverted"
     })
     void aCallThatFailsAtItsBlockNamesThatBlockInTheSameWordsFromAnyNode(
@@ -200,6 +202,23 @@ class SplitRequestTest {
         assertThat(error.path("code").intValue()).isEqualTo(fixedCode);
         assertThat(error.path("message").stringValue()).isEqualTo(fixedMessage);
         assertThat(named).isEqualTo(TIP);
+    }
+
+    /** It may take the node as long as it allows, and may not come at any other block. */
+    @Test
+    void anUnfamiliarFailureIsPassedOnAfterTheCallHasRunTwice() throws InterruptedException {
+        server.script = (_, params) -> {
+            if (params.at("/0/data").isString()
+                    && calls.incrementAndGet() > 0
+                    && params.get(1).isObject()) {
+                throw new RpcError(-32000, "execution aborted (timeout = 5s)");
+            }
+            return RESULT;
+        };
+
+        assertThat(answer(1, "eth_call", "{'data':'0x'}").at("/0/error/message").stringValue())
+                .startsWith("execution aborted");
+        assertThat(calls).hasValue(2);
     }
 
     @Test
