@@ -7,12 +7,14 @@ Found by a model that reviewed the limits. Old coordinator nodes that cannot rea
 **Fix.** No call proves a death, so nothing is called. Each address in the settings and the newest record must have a node that is heard on the nodes' own links, or be a port that this host can bind (`RestoreCheck`). Otherwise the restore needs `--force` or `--clone`.
 The command stops at the first node's refusal, so a refused restore has begun nowhere.
 
+**That missed moved nodes.** On a quiet ledger no record follows `members replace`. A model that attacked the fix moved two nodes, cut them off, and restored beside them without `--force`; a client got block 7 and then 5. The check now reads each seat's last move in the archive too.
+
 **Nodes of 0.7.0** rejected `--force` and `--clone`, and restored at once without them. The command now always sends a parameter, which they reject. It then passes over them, or with `--force` asks again without it.
 
 **`--clone` took any archive.** On the live one it would end the fleet as `--force` does. The newest record must now have a backup's spare, which no longer holds once a fleet has led there. To compare locations would not do: one store has many names, and one path many disks.
 
 **Cost.** A restore with another host's node down, or on new hosts, needs `--force`. A copy that another tool has made must pass through `tipfleet backup` before it is cloned.
 
-**What no check can see.** A second site with the same addresses, loopback included, looks like the first one with empty disks.
+**What no check can see.** A second site with the same addresses, loopback included, looks like the first one with empty disks. A container's port that the host only forwards looks free to a node on that host.
 
 **Tests.** `RestoreCheckTest`, `AdminClientTest`, `RestoreIT` and `LostQuorumIT.besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone`. The fault runs restore without `--force`.

@@ -48,12 +48,15 @@ final class RestoreCheck {
         if (recorded == null) {
             throw mayBeAlive("addresses that the archive does not name, since its record is from before 0.7.0");
         }
-        List<String> survivors = unaccounted(recorded);
+        // On a quiet ledger, no record follows a move.
+        List<String> archived = Stream.concat(recorded.values().stream(), ArchivedMoves.addressesIn(marked()).stream())
+                .toList();
+        List<String> survivors = unaccounted(archived);
         for (int look = 0;
                 survivors.stream().anyMatch(book.addresses()::containsValue) && look < LOOKS_FOR_PEERS;
                 look++) {
             Thread.sleep(LOOK_INTERVAL);
-            survivors = unaccounted(recorded);
+            survivors = unaccounted(archived);
         }
         if (!survivors.isEmpty()) {
             throw mayBeAlive(String.join(", ", survivors));
@@ -76,10 +79,10 @@ final class RestoreCheck {
         return archive.marker(ARCHIVE_TIMEOUT).map(archive::of).orElse(archive);
     }
 
-    private List<String> unaccounted(Map<String, String> recorded) {
+    private List<String> unaccounted(List<String> archived) {
         Map<String, String> present = book.addresses();
         List<String> heard = heardSeats.get().stream().map(present::get).toList();
-        return Stream.concat(present.values().stream(), recorded.values().stream())
+        return Stream.concat(present.values().stream(), archived.stream())
                 .filter(address -> !heard.contains(address))
                 .distinct()
                 .filter(address -> !isFreeHere(Endpoint.parse(address)))
