@@ -106,3 +106,16 @@ None of this helps a replica that clients ask directly. With a quarter of a core
 Ninety gateway processes of one thread each filled the six cores that they had, so that run says little about waits. But their replica got 40 to 60 packets for each answer.
 While the archive is slow, every link has a late call all the time, and could ping every 80 ms. With over 16 links, a link now waits 5 ms for each between such pings.
 A replica that dies while all of a link's calls wait for the archive is then noticed that much later, which is 450 ms with 90 links.
+
+Then 45 such gateways had one replica, with packets of 500 µs, at 150 requests a second. It was calm 10 to 15 s after a surge of three times that, and as soon after a stall of 4 s. No reply took over 2 s. Ninety were not run again.
+
+## Zones and sealing
+
+Each is one run on seven cores, with three one-core replicas of 90 links.
+
+- **Three zones, at twice the usual load.** One zone's replica, feed and coordinator node were paused for 15 s. Later its replica returned with an empty disk. No request failed or took 2 s, the tip stood for at most 3.2 s, and the replica served once each time and stayed.
+  The hosts were at most 83% busy and had no old history, so this does not repeat [the runs on real machines](zone-loss-on-machines.md).
+- **Blocks of 25 MB, overloaded for three minutes.** The first segment was sealed 45 to 60 s after it was complete, and a segment lasts 64 s. Answers fell to a fifth for 15 s meanwhile. That is too short a run to show that sealing keeps up.
+  The tip stood for at most 3.9 s. Replicas were benched 22 times, one of them 18 times.
+
+In two of three later surges at 840 requests a second, the gateways and clients filled their four cores, and 27 and 1,511 replies took over 2 s.

@@ -13,14 +13,15 @@ Found by the model that fixed [the lasting overload](overload-outlasts-its-surge
 Gateways mark the calls that follow a lag of over 100 ms. The gateway's state for a late replica is gone. While links lag or a block is late, idle time is read four times a second, and beside lag one such reading will do.
 Over 16 links resend after 3 ms for each, up to TCP's usual 200. A gateway keeps a link for 5 s after its replica has left.
 
-| Two surges in each run; a block comes every 2 s | The tip stood, s | Times that a replica left and came back |
+| Two surges in each run; a block comes every 2 s | The tip stood, in seconds of the surge | Times that a replica left and came back |
 | --- | --- | --- |
 | Before | 5.4, 7.9 | 5, 3 |
 | Pauses after a second | 5.8, 3.5; 6.5; 4.8 | 7, 5; 4; 1 |
 | And beside lag, if busy for 2 s | 7.0, 5.4 | 4, 3 |
-| **All of it** | 4.6, 3.6 | 2, 4 |
+| All of it, with idle time always read often | 4.6, 3.6 | 2, 4 |
+| **As built**, on a quieter machine | 3.3, 2.9 | 3, 1 |
 
-In the last run no block took over 2.8 s from its registration to the tip. Its six benchings lasted 0.2 to 0.8 s, each of one replica that the other two had passed. Imports needed about four fifths of the quota.
+In the run before the last, no block took over 2.8 s from its registration to the tip. Its six benchings lasted 0.2 to 0.8 s, each of one replica that the other two had passed. Imports needed about four fifths of the quota.
 The gateways and clients had three cores and often filled them, so these runs cannot judge how long refusals take.
 
 **Rejected.** Judging by a block's age would refuse most calls during every fork on a small machine. A cap at the rate that was last carried would refuse the load of a lost zone.
