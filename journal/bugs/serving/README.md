@@ -59,6 +59,7 @@
 - [Requests fail when most replicas are lost and return at once](overload-fails-requests.md)
 - [An overload outlasted its surge](overload-outlasts-its-surge.md)
 - [A surge under a quota held the tip for 5 to 8 s](surge-holds-the-tip.md)
+- [One lost staged block made a busy replica refuse half of its queries](lost-staged-block-throttles-replicas.md)
 - [With 400 links, an overload's admitted calls were still late](steering-swings-with-400-links.md)
 - [A port that clients flood refuses late](flooded-port-refuses-late.md)
 - [A very slow replica's calls for old history took so long that clients asked twice](slow-replica-doubles-old-calls.md)

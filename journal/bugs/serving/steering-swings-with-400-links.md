@@ -15,4 +15,4 @@ With 400 links it often stayed overloaded. A pause that each reply lengthens by 
 
 **What stays.** With 400 links and imports that halve the replica's speed every other second, only a third of a surge's answers are in time. No link hears often enough to follow that. It still leaves the overload from a usual load of 135 calls a second, but not always from 170.
 
-**Test.** The rows with 400 links of `SimulatedOverloadTest.aSmallHostLeavesItsOverloadThoughClientsAskAgain`.
+**Test.** The rows with 400 links of `SimulatedOverloadTest.aSmallHostLeavesItsOverloadThoughClientsAskAgain`. The one with imports is expected to fail.

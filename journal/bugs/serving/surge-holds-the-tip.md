@@ -30,4 +30,4 @@ The gateways and clients had three cores and often filled them, so these runs ca
 
 **Cost.** A lost packet on one of 90 links is resent after 200 ms, and not 90. After a replica has caught up, a link may go on pausing for up to 2 s.
 
-**Tests.** `SimulatedOverloadTest.aSurgeLeavesImportsTheirTime`, `ImportsFirstTest` and `ReplicaPoolTest`.
+**Tests.** `SimulatedOverloadTest.aSurgeLeavesImportsTheirTime`, `ImportStateTest` and `ReplicaPoolTest`. `aSurgeLeavesAReplicaWithinTheGraceOfItsIdlePeers` is expected to fail: pausing for every block at once would refuse calls that a calm fleet carries.

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -72,10 +73,13 @@ public final class ImportsFirst {
     private final Map<Lack, Spell> spells = new ConcurrentSkipListMap<>();
     private volatile long overloadedUntilNanos;
     private long heldOrder;
-    private volatile Set<Hash> missing = Set.of();
+    private volatile List<Hash> missing = List.of();
 
     /** When one of those was last stored, or they began to be missed. */
     private volatile long gainedNanos;
+
+    /** The same for only the oldest. If that one is lost, later ones are still stored. */
+    private volatile long oldestGainedNanos;
 
     /**
      * @param cores what the process can get, which may be a part of one
@@ -116,10 +120,13 @@ public final class ImportsFirst {
         overloadedUntilNanos = nowNanos + Timing.SECOND;
     }
 
-    /** Says which blocks are wanted and not stored. */
-    public synchronized void setMissing(Set<Hash> blocks) {
-        if (missing.isEmpty() || !blocks.containsAll(missing)) {
+    /** Says which blocks of the head's branch are not stored, oldest first. Nothing waits for a staged one, and it may never come. */
+    public synchronized void setMissing(List<Hash> blocks) {
+        if (missing.isEmpty() || !Set.copyOf(blocks).containsAll(missing)) {
             gainedNanos = clock.getAsLong();
+        }
+        if (missing.isEmpty() || !blocks.contains(missing.getFirst())) {
+            oldestGainedNanos = clock.getAsLong();
         }
         missing = blocks;
     }
@@ -130,7 +137,7 @@ public final class ImportsFirst {
         Spell head = spells.get(Lack.HEAD);
         long nowNanos = clock.getAsLong();
         long stalledNanos = nowNanos - gainedNanos;
-        if (missing.isEmpty() || stalledNanos >= Lack.HEAD.untilNanos) {
+        if (missing.isEmpty() || nowNanos - oldestGainedNanos >= Lack.HEAD.untilNanos) {
             return ImportState.CURRENT;
         }
         boolean late = stalledNanos >= Lack.HEAD.fromNanos

@@ -16,10 +16,13 @@ final class SocketBacklog {
 
     private boolean behind;
     private long behindSinceNanos;
+    private long readNanos;
 
     /** Call it for each request that is read. */
     boolean isTooOld(long arrivedNanos, long nowNanos) {
         long ageNanos = nowNanos - arrivedNanos;
+        behind &= nowNanos - readNanos < LASTING_NANOS;
+        readNanos = nowNanos;
         behindSinceNanos = behind ? behindSinceNanos : nowNanos;
         behind = ageNanos > (behind ? TOO_OLD_NANOS / 5 : TOO_OLD_NANOS);
         return ageNanos > TOO_OLD_NANOS && nowNanos - behindSinceNanos > LASTING_NANOS;

@@ -2,7 +2,6 @@ package tipfleet.serving.replica;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -11,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Chain;
@@ -66,18 +64,19 @@ final class Importer implements AutoCloseable {
             return head != null && (holdings == null || holdings.newest() < head.order());
         }
 
-        /** The staged blocks and those of the head's branch that are not stored. */
-        Set<Hash> missing(Predicate<Hash> stored) {
-            return Stream.concat(
-                            chain.staged().stream().map(entry -> entry.block().hash()),
-                            chain.headBranch().stream().map(Registered::hash))
+        /** The blocks of the head's branch that are not stored, oldest first. */
+        List<Hash> missing(Predicate<Hash> stored) {
+            return chain.headBranch().stream()
+                    .map(Registered::hash)
                     .filter(stored.negate())
-                    .collect(Collectors.toSet());
+                    .toList();
         }
 
         /** Whether a staged block is missing, or one below the head. */
         boolean lacksBranch(Predicate<Hash> stored) {
-            return !missing(stored).stream().allMatch(chain::isHead);
+            return Stream.concat(
+                            chain.staged().stream().map(entry -> entry.block().hash()), missing(stored).stream())
+                    .anyMatch(hash -> !chain.isHead(hash) && !stored.test(hash));
         }
 
         boolean lacksTip() {

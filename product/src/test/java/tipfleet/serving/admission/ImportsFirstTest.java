@@ -11,11 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ImportsFirst.Lack;
 
@@ -93,41 +90,6 @@ class ImportsFirstTest {
         importsFirst.setHeld(1);
         importsFirst.setLacking(Lack.HEAD, true);
         await().until(() -> sleeps(thread));
-    }
-
-    @Test
-    void replicaIsLateOnceItHasStoredNothingForASecondOrOthersWaitForIt() {
-        assertThat(importsFirst.state()).isEqualTo(ImportState.CURRENT);
-        for (int forked = 7; forked > 0; forked--) {
-            miss(forked);
-            assertThat(importsFirst.state()).isEqualTo(ImportState.GAINING);
-            skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
-            assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
-        }
-        skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
-        assertThat(importsFirst.state()).as("with a block that nobody supplies").isEqualTo(ImportState.CURRENT);
-
-        miss(0);
-        miss(1);
-        importsFirst.setLacking(Lack.TIP, true);
-        importsFirst.overloaded(System.nanoTime() + skippedNanos.get());
-        assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
-    }
-
-    @Test
-    void replicaIsLateIfAFastLedgerOutrunsIt() {
-        importsFirst.setLacking(Lack.HEAD, true);
-        miss(20);
-        skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
-
-        miss(19);
-
-        assertThat(importsFirst.state()).isEqualTo(ImportState.LATE);
-    }
-
-    private void miss(int blocks) {
-        importsFirst.setMissing(
-                IntStream.range(0, blocks).mapToObj(i -> new Hash(i, 0, 0, 0)).collect(Collectors.toSet()));
     }
 
     private static boolean sleeps(Thread thread) throws InterruptedException {

@@ -3,12 +3,15 @@ package tipfleet.serving.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tipfleet.serving.link.SimulatedOverload.Replica;
 import tipfleet.serving.link.SimulatedOverload.Request;
+import tipfleet.testing.KnownIssue;
 
 class SimulatedOverloadTest {
     static LongStream seeds() {
@@ -128,6 +131,27 @@ class SimulatedOverloadTest {
                     .as("answers a second, where a whole core gives 530")
                     .isGreaterThan(0.6 * 530 * (1 - importShare));
         }
+    }
+
+    @Test
+    void aSmallHostWith400LinksAndImportsLeavesItsOverloadToo() {
+        KnownIssue.shows(() -> aSmallHostLeavesItsOverloadThoughClientsAskAgain(400, 0.33, 170));
+    }
+
+    /** A replica that is 0.4 s later than the others is benched. An idle one stores each of these blocks in 1.3 s. */
+    @Test
+    void aSurgeLeavesAReplicaWithinTheGraceOfItsIdlePeers() {
+        var host = new SimulatedSmallHost(0, 90, 0);
+        host.offerBlocks(0.65);
+        host.run(9, 0);
+
+        host.run(10, 1500);
+
+        long latestMillis = IntStream.range(0, host.storedMillis.size())
+                .mapToLong(block -> host.storedMillis.get(block) - 2000L * block)
+                .max()
+                .orElseThrow();
+        KnownIssue.shows(() -> assertThat(latestMillis).isLessThan(1300 + 400));
     }
 
     private static void assertCalm(SimulatedSmallHost host, int usual, String when) {

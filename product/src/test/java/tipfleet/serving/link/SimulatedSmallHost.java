@@ -88,7 +88,7 @@ final class SimulatedSmallHost {
 
     private void offerBlock() {
         missing.add(new Hash(nowNanos, 0, 0, 0));
-        importsFirst.setMissing(Set.copyOf(missing));
+        importsFirst.setMissing(List.copyOf(missing));
         after(2 * SECOND, this::offerBlock);
     }
 
@@ -102,7 +102,7 @@ final class SimulatedSmallHost {
         if (importedNanos >= blockNanos) {
             importedNanos = 0;
             missing.remove();
-            importsFirst.setMissing(Set.copyOf(missing));
+            importsFirst.setMissing(List.copyOf(missing));
             storedMillis.add(nowNanos / MILLISECOND);
         }
     }

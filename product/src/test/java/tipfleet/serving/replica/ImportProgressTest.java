@@ -29,6 +29,19 @@ class ImportProgressTest {
         assertThat(lacksBranch(first, rival)).isFalse();
     }
 
+    @Test
+    void aStagedBlockMakesNoLinkPause() {
+        BlockInfo first = chain.block(10, Stores.ORIGIN);
+        BlockInfo head = chain.childOf(first);
+        chain.offer(first);
+        chain.offer(head);
+        chain.offer(chain.childOf(first), PostTerms.STAGED);
+
+        var progress = new Importer.Progress(chain.get(), null, 0, 0, 0, List.of(), null);
+
+        assertThat(progress.missing(first.hash()::equals)).containsExactly(head.hash());
+    }
+
     private boolean lacksBranch(BlockInfo... stored) {
         return new Importer.Progress(chain.get(), null, 0, 0, 0, List.of(), null)
                 .lacksBranch(hash ->
