@@ -67,6 +67,8 @@ class PeerLinksTest {
     @TempDir
     private Path folder;
 
+    private int nodesMade;
+
     @AfterEach
     void stop() {
         open.close();
@@ -193,7 +195,7 @@ class PeerLinksTest {
         Node restored = new Node("a", a, logOf(RESTORED));
         Node old = new Node("b", b, logOf(Chain.EMPTY), new ArchiveRecords(unreachable, Runnable::run), cMoved);
         old.awaitGreetingOf(restored);
-        assertThat(old.origin.isInDoubt(MemberStatus.Role.FOUNDING)).isTrue();
+        eventually().until(() -> old.origin.isInDoubt(MemberStatus.Role.FOUNDING));
 
         start(restored, old);
 
@@ -350,7 +352,7 @@ class PeerLinksTest {
                     thread,
                     thread,
                     links::send,
-                    new Random(),
+                    new Random(++nodesMade),
                     InstantSource.system(),
                     links::holdsMovedSeat,
                     register.book()::addresses);
