@@ -39,4 +39,9 @@ The same 256 blocks lay above 16,100 small ones, and 0.7.0 imported them. The fl
 
 No replica logged a warning. Apart from the counts, only statuses and the lengths of lists were checked.
 
-**Not tried:** a fold, a backfill of `EVENTS` or `ASSETS`, searches between owners, and a slow archive.
+## A fold
+
+A third ledger had 200 more of the account's transactions in each small block, so that it filled a period. Four replicas with disks of 900 MB shared the same cores. The count of 13,484,800 was right, and each replica had sent over 100 searches to other owners.
+The bases of histories, states, headers and hashes were in the archive within 3 minutes, with no warning. That of `EVENTS` was not yet there when the run had to end, after 6 minutes. The 80 queries were not asked of this fleet.
+
+**Not shown:** the end of a fold of `EVENTS`, lists from a base or through owners, a backfill of `EVENTS` or `ASSETS`, and a slow archive.
