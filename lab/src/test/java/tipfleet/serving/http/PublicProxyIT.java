@@ -55,7 +55,7 @@ class PublicProxyIT {
                 assertThat(curl("/v1/tip", "-XOPTIONS")).startsWith("HTTP/2 204");
                 assertThat(curl("/api?module=account&action=txlist&startblock=7&apikey=secret-a&address=" + Sample.BOB))
                         .contains("\"OK\"");
-                assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=4");
+                assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=16");
             });
             assertThat(curl(
                             "/v2/api/",
