@@ -171,6 +171,7 @@ class BalancerFilesIT {
                 open.add(new Wire(port, "127.0.0.2"));
             }
 
+            assertThat(open.getLast().closedByServer()).isTrue();
             try (Wire other = new Wire(port)) {
                 other.socket.setSoTimeout(2000);
                 assertThat(other.get("/v1/tip").status()).isEqualTo(200);
@@ -198,7 +199,7 @@ class BalancerFilesIT {
             await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
             while (open.size() < 40) {
                 open.add(new Wire(port, "127.0.0.2").send(hundredStreamsOverHttp2()));
-                await().pollInterval(Duration.ofMillis(10)).until(() -> keepAlive(streams) >= 100 * open.size());
+                TestServer.eventually().until(() -> keepAlive(streams) >= 100 * open.size());
             }
 
             for (String from : List.of("127.0.0.2", "127.0.0.3")) {
