@@ -26,7 +26,7 @@ final class DoubtfulStates {
     /** A publisher may list a few accounts that a block only touched, such as its producer's. */
     private static final int LEAST_REPEATED = 4;
 
-    /** A block is read back only if it has so many times the mean number of bystanders. */
+    /** A block is read back only if it has so many times the mean number of bystanders, or more than any before it. */
     private static final int UNUSUAL = 4;
 
     /** It looks back until it has so many accounts or blocks. */
@@ -41,6 +41,7 @@ final class DoubtfulStates {
 
     private long plainBlocks;
     private long plainBystanders;
+    private long mostBystanders;
 
     DoubtfulStates(BulkImport bulk) {
         earlier = new EarlierAccounts(bulk, (from, end) -> bulk.blocks().between(from, end));
@@ -81,7 +82,9 @@ final class DoubtfulStates {
 
     private boolean isUnusual() throws IOException {
         long count = blocks.lastEntry().bystanders();
-        boolean isUnusual = count >= LEAST_REPEATED && count * plainBlocks >= UNUSUAL * plainBystanders;
+        boolean isUnusual =
+                count >= LEAST_REPEATED && (count > mostBystanders || count * plainBlocks >= UNUSUAL * plainBystanders);
+        mostBystanders = Math.max(mostBystanders, count);
         plainBlocks++;
         plainBystanders += count;
         return isUnusual;

@@ -79,7 +79,7 @@ public final class PastImport {
             indexAgain(chain, own.height());
         }
         ImportedPast past = joined(chain, own, lowest, served);
-        new DoubtfulStates(bulk).requireNoneBelow(served);
+        new DoubtfulStates(bulk).requireNoneBelow(undecidedEnd(chain, served));
         if (bulk.firstHeight() >= lowest) {
             bulk.team().meetAt(Stage.INDEXED);
             return identified(past, chain, fleets, served);
@@ -103,6 +103,16 @@ public final class PastImport {
                     "the archive has lost this import's runs, as when a backup is put in its place; run it again");
         }
         return identified(past, chain, below(own, imported), served);
+    }
+
+    /** Older blocks also decide what each assumed state is, if they overlap it. */
+    private long undecidedEnd(Chain chain, long served) {
+        return chain.past() == null || bulk.firstHeight() >= served
+                ? served
+                : chain.past().states().stream()
+                        .filter(StartingState::assumed)
+                        .map(state -> state.height() + 1)
+                        .reduce(served, Math::max);
     }
 
     /** That past, with this import after the earlier ones, if it adds heights below those that are served. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,29 @@ class StartingStatesTest extends ImportFixture {
         assertThat(imported(file("rewards", past + plain(3, changed))).past()).isNull();
         trustsMarks = true;
         assertThat(imported(file("trusted", past + drops)).past()).isNull();
+    }
+
+    @Test
+    void soIsOneThatIsLittleLargerThanTheBlocksOfRewardsBeforeIt() throws IOException {
+        Account[] all = IntStream.range(0, 13)
+                .mapToObj(index -> new Account(random.addresses.get(index), Amount.of(7), 0))
+                .toArray(Account[]::new);
+        Account[] rewarded = Arrays.stream(all, 0, 6)
+                .map(account -> new Account(account.address(), Amount.of(8), 0))
+                .toArray(Account[]::new);
+        Account[] state = Arrays.copyOf(all, 12);
+        System.arraycopy(rewarded, 0, state, 0, rewarded.length);
+
+        assertRefused("line 3 has no mark", file("a", plain(0, all) + plain(1, rewarded) + plain(2, state)));
+    }
+
+    @Test
+    void inAStreamOfPostsABareStateFromBeginsAStateToo() throws Exception {
+        String marked = "{\"stateFrom\":3,";
+        String state = marked + plain(2).substring(1) + marked + plain(3).substring(1);
+
+        assertThat(posts(state)).map(post -> post.marks().begins()).containsExactly(true, false);
+        assertThatThrownBy(() -> posts(plain(0) + plain(1) + state)).hasMessageContaining("second starting state");
     }
 
     /** It has the bytes of a plain block that changes nothing. */

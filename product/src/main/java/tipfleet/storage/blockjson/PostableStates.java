@@ -17,12 +17,14 @@ final class PostableStates {
     private static final int MAX_ACCOUNTS = 500_000;
 
     private @Nullable Hash last;
+    private long stateFrom;
 
     /** Those that are not empty. Null unless the stream has been one chain since a state began. */
     private @Nullable Set<Address> accounts;
 
     /** Takes the stream's next block, and returns it with the marks to post it with. */
-    BlockJson.Exported take(BlockJson.Exported next) throws MalformedBlockException {
+    BlockJson.Exported take(BlockJson.Exported given) throws MalformedBlockException {
+        BlockJson.Exported next = withImpliedMark(given);
         Block block = next.block();
         boolean isFirst = last == null;
         if (!block.parent().equals(last)) {
@@ -44,6 +46,17 @@ final class PostableStates {
             accounts = known.size() > MAX_ACCOUNTS ? null : known;
         }
         return isSecondState ? new BlockJson.Exported(block, StateMarks.NONE, next.head()) : next;
+    }
+
+    /** An export of release 0.7.0 has only {@code stateFrom}, on its first line. */
+    private BlockJson.Exported withImpliedMark(BlockJson.Exported next) {
+        Block block = next.block();
+        if (next.stateFrom() < Math.max(1, block.height())) {
+            return next;
+        }
+        boolean begins = last == null || (block.parent().equals(last) && next.stateFrom() != stateFrom);
+        stateFrom = next.stateFrom();
+        return begins ? new BlockJson.Exported(block, new StateMarks(true, stateFrom, 0), next.head()) : next;
     }
 
     private void requireLikePlainBlock(BlockJson.Exported state) throws MalformedBlockException {
