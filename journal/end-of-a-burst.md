@@ -35,6 +35,7 @@ The model has no delays on links. [A slow link](bugs/publishing/slow-link-splits
 
 A feed that was lost before the last 202 holds nothing, though a publisher may turn to it. The leader hears the same as when that feed is dead and the fork is whole. The publisher may stay there for any time, so only a wait
 without end would be safe. That would stop every shorter fork for as long as any feed is down. `BurstModel` shows both sides, as `PUBLISHER_WAITS_AT_A_LOST_FEED` and `EARLIER_TROUBLE_HOLDS`.
+The same goes for a refusal that no leader knows of, because its feed was cut off, or died before an election: a repeat at another feed then looks like the word that the fork is whole.
 A cut-off feed [no longer uses up the pause itself](bugs/publishing/repeat-forgives-refusal.md).
 
 ## Why a fault costs 10 s

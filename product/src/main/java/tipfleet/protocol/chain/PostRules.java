@@ -109,7 +109,7 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         Verdict refusal = misfit == null && edition > 0 ? bar(chain, block) : misfit;
         if (refusal != null) {
             return refusal;
-        } else if (placement.staged() && placement.mayWait() && isLate(chain, block, placement)) {
+        } else if (placement.mayWait() && placement.staged() && isLate(chain, block, placement)) {
             return Verdict.HEAD_MOVED;
         } else if (placement.staged()) {
             return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
