@@ -36,5 +36,7 @@ entry at which the file ends, which is sealed too.
 Either way would only move the bound of 49. Replicas have a disk budget and history has none, so a feed that was down for long enough has missed hashes that only the archive has, and is no better off than a new one.
 For shorter absences a fix is possible, and none was tried. The result is a retryable refusal, and a mistake in the fix would give one hash to two blocks.
 
+A feed's index has no imported past either. Adding it would mean reading every imported run at each feed, and proving that second file after each restore. That was not built.
+
 **Tests.** `SettledHashesTest` and `FeedNodeTest.aNewBlockIsTakenThoughTheArchiveIsAwayAndNoReplicaHasAllOfHistory`. For what remains,
-`aFeedThatLosesItsDiskWhileTheArchiveIsAwayTakesANewBlockThatNoReplicaVouchesFor` is expected to fail.
+`aFeedThatLosesItsDiskWhileTheArchiveIsAwayTakesANewBlockThatNoReplicaVouchesFor` and the next are expected to fail.

@@ -51,7 +51,6 @@ import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.fleet.FreePorts;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
@@ -710,6 +709,23 @@ class FeedNodeTest {
     }
 
     @Test
+    void aFeedThatMissedManyBlocksTakesANewOneThoughTheArchiveIsAwayAndNoReplicaVouches() throws Exception {
+        List<Block> missed = line(serve(20).getLast(), 100);
+        feed.close();
+        for (Block block : missed) {
+            coordinator.register(EncodedBlock.of(block).info());
+            coordinator.moveTip(block.hash());
+        }
+        bucket.setAway(true);
+        coordinator.replicaKnowsHistory = false;
+        startFeed("feed");
+
+        Throwable refusal = catchThrowable(() -> client.publish(blocks.child(missed.getLast(), 1)));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNull());
+    }
+
+    @Test
     void aBlockThatAChoiceHasSettledIsNotCalledTheTipBeforeThatIsServed() throws Exception {
         List<Block> branch = line(first, FakeCoordinator.MAX_AHEAD - 1);
         client.publishBranch(branch, PostTerms.HEAD);
@@ -1175,7 +1191,7 @@ class FeedNodeTest {
 
     @ParameterizedTest
     @CsvSource({"'', false", "?head=true, false", "?wait=tip, false", "'', true"})
-    void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause(String query, boolean sawItBegin) throws Exception {
+    void aFeedThatHasMissedABurstRefusesWithoutWaitingForALeader(String query, boolean sawItBegin) throws Exception {
         client.publish(blocks.child(first, 1));
         Block unheard = blocks.child(first, 1);
         if (sawItBegin) {
@@ -1186,7 +1202,7 @@ class FeedNodeTest {
                 .until(() ->
                         catchThrowable(() -> api.get(url.resolve("/health/ready"), Map.class, EVENTUALLY)) != null);
 
-        assertThat(retryableCodeWithin(Duration.ofNanos(Timing.BRANCH_PAUSE), blocks.child(unheard, 1), query))
+        assertThat(retryableCodeWithin(Registrar.PATIENCE, blocks.child(unheard, 1), query))
                 .isEqualTo("coordinator_away");
     }
 
