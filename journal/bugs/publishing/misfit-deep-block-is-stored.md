@@ -7,6 +7,8 @@ A staged deep block with a wrong height got 202. The right block then got `confl
 
 **Fix.** The feed judges height and marks before it stores a block. If another feed took the parent, that costs a download.
 
+That exposed an older slip. A feed that knew a lost block's header asked the replicas for 5 s, and then gave up though another feed had put the block back meanwhile. It now looks again. `PostsAtAnyDepthIT` shows that.
+
 **What differs.** With `rewind=true`, a block may come before its parent, as in 0.7.0, and is then judged with the end. The two intakes also remain two: an ordinary block is judged by the log, which cannot hold 100,000 deep ones.
 
 **Test.** `PostTableIT`.

@@ -58,7 +58,9 @@ final class BranchMender {
         return blocks.isSound(block, TIMEOUT)
                 || fromSpool(block)
                 || ReadBack.isKnown(() -> parity.mend(block, drafts))
-                || drafts.withScratch(block.sizeBytes(), file -> fromReplicas(block, file));
+                || drafts.withScratch(block.sizeBytes(), file -> fromReplicas(block, file))
+                // Another feed may have put it back while the replicas were asked.
+                || blocks.isSound(block, TIMEOUT);
     }
 
     /** For served blocks that the replicas are about to drop unsealed, which leaves each with one object. */

@@ -169,8 +169,10 @@ final class Intake {
     private void place(List<Prepared> blocks, PostTerms placement, Chain chain) throws InterruptedException {
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
+        PostTerms terms = placement;
         for (Prepared block : blocks) {
-            PostTerms place = block.info().equals(last) ? placement : placement.forAncestorsInRequest(chain);
+            PostTerms place = block.info().equals(last) ? terms : terms.forAncestorsInRequest(chain);
+            terms = placement.pastFirstInRequest(chain);
             if (block.standing() != Standing.SETTLED) {
                 posts.add(new FromFeed.Register(block.info(), place, 0, block.checkedSettled(), null));
             }

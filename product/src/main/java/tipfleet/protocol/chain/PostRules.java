@@ -109,11 +109,11 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         Verdict refusal = misfit == null && edition > 0 ? bar(chain, block) : misfit;
         if (refusal != null) {
             return refusal;
-        } else if (placement.mayWait() && placement.staged() && isLate(chain, block, placement)) {
+        } else if (placement.mayWait() && placement.staged() && namesAnotherHead(chain, placement)) {
             return Verdict.HEAD_MOVED;
         } else if (placement.staged()) {
             return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
-        } else if (isLate(chain, block, placement) || predatesFork(chain, block, placement)) {
+        } else if (namesAnotherHead(chain, placement) || predatesFork(chain, block, placement)) {
             return Verdict.HEAD_MOVED;
         }
         // From edition 2 on, abandoned tips make room by settling.
@@ -123,20 +123,6 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return edition < 3 && maxStagedBytes == 0 && mayBeHalfAFork(chain, block, placement)
                 ? Verdict.TOO_MANY_STAGED
                 : judgeDistance(chain, block);
-    }
-
-    /** The blocks of one request all name one block, though each takes its parent's place as the newest provisional one. */
-    private boolean isLate(Chain chain, BlockInfo block, PostTerms placement) {
-        List<Hash> run =
-                chain.stagedRun(block.parent()).stream().map(Staged::hash).toList();
-        Hash after = placement.after();
-        Hash newest = chain.provisional();
-        boolean goesOn = edition > 2
-                && after != null
-                && newest != null
-                && run.contains(after)
-                && run.indexOf(after) < run.indexOf(newest);
-        return namesAnotherHead(chain, goesOn ? placement.onlyAfter(newest) : placement);
     }
 
     /** Whether a block of the head's branch was posted before the ledger was said to have left it. */

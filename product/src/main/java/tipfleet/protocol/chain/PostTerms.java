@@ -77,6 +77,12 @@ public record PostTerms(
                 true, after, below.finality, false, afterOrder, mayWait && chain.level() >= FeatureLevel.TWO);
     }
 
+    /** A request's first block takes the place of the provisional one that it names, so the others name the head. */
+    public PostTerms pastFirstInRequest(Chain chain) {
+        Registered head = chain.head();
+        return head != null && after != null && after.equals(chain.provisional()) ? onlyAfter(head.hash()) : this;
+    }
+
     public PostTerms with(Finality marks) {
         return new PostTerms(staged, after, marks, current, afterOrder, mayWait);
     }
