@@ -56,3 +56,8 @@ No node deletes a file under `blocks/`.
 - **Eviction while the archive is away.** A backup may be taking its place just then. Waiting would stop the tip in every outage, so a put-back can lose what was evicted meanwhile.
 - **A replica that follows a rewind late** deletes the given-up blocks on the feed's old word, though the archive may have been put back since.
 - **A part that a rewind has truncated** is cut again only up to the fork, under its old name. Only a restore of that same archive to a record from before the rewind could want the rest.
+
+## The collector on a real store
+
+One run on MinIO, with two replicas and 331 blocks: about 20 minutes after the last block, the collector had deleted 64 objects of 56 runs, and 7 of 16 catalogs. A wider run had replaced each, and no replaced run was left.
+No block, parity, page or bundle went. An empty replica then answered 522 queries rightly.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -59,6 +60,7 @@ public final class S3Server implements AutoCloseable {
     private final ObjectStore archive;
     private final Supplier<String> counts;
     private volatile Duration delay = Duration.ZERO;
+    private volatile int longestRead = Integer.MAX_VALUE;
     private final EventLoopGroup loops = Transport.eventLoops("s3", 2);
     private final Channel listener;
 
@@ -82,6 +84,11 @@ public final class S3Server implements AutoCloseable {
     /** No answer begins sooner than that after its request. */
     public void setDelay(Duration least) {
         delay = least;
+    }
+
+    /** A read of more bytes of an object gets only so many, and then its connection closes. */
+    public void cutObjectsAfter(int bytes) {
+        longestRead = bytes;
     }
 
     /** How a node reaches it, with a file of made-up keys in that folder. */
@@ -146,10 +153,22 @@ public final class S3Server implements AutoCloseable {
                 cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
                 context.executor()
                         .schedule(
-                                () -> context.writeAndFlush(answer.toResponse()),
+                                () -> send(
+                                        context,
+                                        answer.toResponse(),
+                                        call.uri().contains("?") ? Integer.MAX_VALUE : longestRead),
                                 dueNanos - System.nanoTime(),
                                 TimeUnit.NANOSECONDS);
             });
+        }
+
+        private static void send(ChannelHandlerContext context, FullHttpResponse response, int mostBytes) {
+            boolean isCut = response.content().readableBytes() > mostBytes;
+            if (isCut) {
+                response.content().writerIndex(mostBytes);
+            }
+            var _ = context.writeAndFlush(response)
+                    .addListener(isCut ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
         }
 
         @Override
