@@ -57,6 +57,31 @@ class ChaosIT {
         assertThat(chaos.out()).startsWith(again.out());
     }
 
+    /** The first deep fork comes after about 15 s, and the second after 30. */
+    @Test
+    void deepForksAreFollowedAmongFaults() throws Exception {
+        Path script = Files.writeString(directory.resolve("script.txt"), """
+                3s kill replica for 3s + 8s pause leader for 3s
+                partition replica for 5s + 3s kill feed for 1s
+                pause archive for 2s + 1s kill follower for 2s
+                """);
+
+        Launcher.Result chaos = Launcher.run(
+                "chaos",
+                "--dir",
+                directory.resolve("run"),
+                "--script",
+                script,
+                "--deep-forks",
+                "--block-interval=100ms",
+                "--replicas=3",
+                "--rate=300",
+                "--exports=2");
+
+        assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
+        assertThat(chaos.err()).contains("followed a fork of 17 blocks");
+    }
+
     /** With no new blocks, only the replica's own word can take it out. */
     @Test
     void aReplicaWhoseDiskHangsRefusesPromptlyAndStopsBeingAHolder() throws Exception {
