@@ -18,3 +18,17 @@ The first two runs show no cost in waits or lag. The third is far worse. Its hos
 One core's rate may have fallen by a tenth. A search of eight steps is too coarse to say, since one stall ends a step: both versions failed rates that they carried later in the same run.
 
 This load reads no archive, and has no faults. The entry of each fix says what it costs there.
+
+## After replicas began to pause their links
+
+The same machine and command ran again for `bf16ea22`, with `--search-steps 0`, so one core's rate was not measured. Every answer was right, and none was refused.
+
+| | 0.7.0 | With the fixes |
+| --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 5.18, 4.35, 4.67 | 4.58, 4.48, 4.64 |
+| Tip lag, p50, ms | 585, 46, 41 | 43, 48, 43 |
+| Tip lag, p99, ms | 775, 62, 60 | 59, 62, 64 |
+| A post, p50, ms | 1,033, 299, 327 | 333, 332, 313 |
+| Seconds that the machine's processors waited for their host | 17, 0.5, 0.7 | 0.7, 0.9, 0.4 |
+
+No cost shows. This time the busy host met a run of 0.7.0.
