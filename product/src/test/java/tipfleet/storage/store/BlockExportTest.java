@@ -37,6 +37,7 @@ import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 
 class BlockExportTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
@@ -211,7 +212,9 @@ class BlockExportTest {
         BlockJson.readEach(new ByteArrayInputStream(out.toByteArray()), read::add);
 
         assertThat(read)
-                .containsExactly(new BlockJson.Exported(first, 12, null), new BlockJson.Exported(second, 0, null));
+                .containsExactly(
+                        new BlockJson.Exported(first, new StateMarks(true, 12, 0), null),
+                        new BlockJson.Exported(second, 0, null));
     }
 
     @Test
