@@ -2,6 +2,7 @@ package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -419,6 +420,29 @@ class RoomTest {
 
             assertThat(store.usage().oversizedRefusals()).isPositive();
             KnownIssue.shows(() -> assertThat(store.usage().sealedHeight()).isEqualTo(31));
+        }
+    }
+
+    /** A tip that is abandoned settles without its file, so its size can stand for that of many offloaded blocks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWindowThatTheDiskCannotHoldStopsNoImport(boolean passesTheLimit) throws IOException {
+        try (BlockStore store = open(8 << 20, RunPolicy.DEFAULT)) {
+            Stores.addAndSettle(store, names.block(10, Stores.ORIGIN, 5), false);
+            long size = 250_000_000;
+            for (long left = Settler.LARGEST_INDEXED_BYTES - (passesTheLimit ? 0 : size); left > 0; left -= size) {
+                BlockHeader header = new BlockHeader(10, new Hash(left, 0, 0, 0), Stores.ORIGIN, 0, 0);
+                store.settle(new Settled(store.settledCount(), new BlockInfo(header, size, Stores.ORIGIN), true));
+            }
+
+            Throwable refusal = catchThrowable(() -> overfill(store));
+
+            if (passesTheLimit) {
+                KnownIssue.shows(() -> assertThat(refusal).isNull());
+            } else {
+                assertThat(refusal).isNull();
+                assertThat(store.usage().offloadedBlocks()).isOne();
+            }
         }
     }
 
