@@ -2,12 +2,15 @@ package tipfleet.storage.catalog;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogStamp;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 
 /** How catalogs are named in the archive. In each format, the one that knows most lists first. */
 enum CatalogFormat {
@@ -37,16 +40,32 @@ enum CatalogFormat {
                 + (this == ONE ? "" : "/");
     }
 
-    /** More entries come first, then in format 2 more covered heights, and then fewer runs. Heights count more in a run's later formats, so a conversion lists first too. */
+    /** More entries come first, then in format 2 more covered heights, and then fewer runs. */
     String key(Catalog catalog, byte[] content, LogStamp stamp) {
-        long covered = catalog.allRuns().stream()
-                .mapToLong(each -> (each.run().last() - each.run().first() + 1)
-                        * each.run().format().version())
-                .sum();
         return spanPrefix(catalog.settledCount())
                 + HEX.toHexDigits(~catalog.settledCount(), SPAN_DIGITS)
-                + (this == ONE ? "" : "-" + HEX.toHexDigits(~covered))
+                + (this == ONE ? "" : "-" + HEX.toHexDigits(~covered(catalog)))
                 + "-%08x-%08x-g%08x".formatted(catalog.allRuns().size(), Arrays.hashCode(content), stamp.generation());
+    }
+
+    /**
+     * Heights count more in a run's later formats, so a conversion lists first too. Those that two runs of an index share count once, or
+     * the catalog that merges them would list behind those that it replaces.
+     */
+    private static long covered(Catalog catalog) {
+        long covered = 0;
+        List<SortedRun> runs = catalog.allRuns().stream().map(SizedRun::run).toList();
+        for (int version = 1; !runs.isEmpty(); version++) {
+            SortedRun below = null;
+            for (SortedRun run : runs) {
+                long reached = below != null && below.kind().equals(run.kind()) ? below.last() : -1;
+                covered += run.last() - Math.max(reached, run.first() - 1);
+                below = run;
+            }
+            int counted = version;
+            runs = runs.stream().filter(run -> run.format().version() > counted).toList();
+        }
+        return covered;
     }
 
     static boolean isCatalog(String key) {

@@ -18,6 +18,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tipfleet.storage.index.Index;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +109,58 @@ class ImportedPastTest {
         assertThat(importBlocks(
                         Stream.concat(past.stream(), fleet.chain.stream()).toList()))
                 .isEqualTo(fleet.past);
+    }
+
+    /** One replica folds the past into the base, while another, which has not read of it, folds newer periods into the same. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void basesThatStraddleEachOtherGiveRightAnswersAndAreFoldedIntoOne(int seed) throws IOException {
+        start(seed, 1, 20);
+        stateHeights.add(80L);
+        FakeObjectStore before = cloneOfTheArchive();
+        ImportedPast imported = importBlocks(past.subList(70, 90));
+        fleet.past = imported;
+        fleet.rest();
+        FakeObjectStore withPast = cloneOfTheArchive();
+        Catalog lower = fleet.catalog();
+        putBack(before);
+        fleet.past = null;
+        fleet.wipe("replica-0");
+        fleet.grow(20);
+        fleet.rest();
+
+        copy(withPast, fleet.bucket);
+        new ArchivedCatalogs(fleet.archive, fleet.granted()).putTwice(fleet.catalog().join(lower));
+        fleet.past = imported;
+        fleet.skippedTasks.add("merge");
+        for (boolean isWiped : List.of(false, true)) {
+            if (isWiped) {
+                fleet.wipe("replica-0");
+            }
+            fleet.rest();
+            assertThat(refusals(imported) + refusals(null)).isZero();
+        }
+        assertThat(straddlingBases()).contains(Indexes.HISTORY.base(), Indexes.TRANSACTIONS.base());
+
+        fleet.skippedTasks.clear();
+        fleet.rest();
+        long sealed = fleet.catalog().topHeight();
+        fleet.grow(2);
+        fleet.rest();
+        assertThat(fleet.catalog().topHeight()).as("sealing goes on").isGreaterThan(sealed);
+        assertThat(straddlingBases()).isEmpty();
+        fleet.wipe("replica-0");
+        fleet.rest();
+        assertThat(refusals(imported) + refusals(null)).isZero();
+    }
+
+    private List<Index> straddlingBases() throws IOException {
+        List<SortedRun> runs = fleet.catalog().runs().stream().map(SizedRun::run).toList();
+        return runs.stream()
+                .filter(run -> run.kind().isBase()
+                        && runs.stream().anyMatch(other -> other.kind().equals(run.kind()) && other.straddles(run)))
+                .map(SortedRun::kind)
+                .toList();
     }
 
     @Test
