@@ -178,6 +178,7 @@ public final class ArchiveBackup {
                 guarded.delete(older, TIMEOUT);
             }
         }
+        losses += history.copyTruncatedRuns();
         history.prune();
         copy.put(
                 BEGAN,

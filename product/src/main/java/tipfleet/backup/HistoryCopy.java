@@ -79,6 +79,7 @@ public final class HistoryCopy {
     private final Set<Settled> tops = new LinkedHashSet<>();
 
     private final List<SortedRun> wholeRuns = new ArrayList<>();
+    private final List<SortedRun> postponedRuns = new ArrayList<>();
     private final Set<String> sealedSpares = new LinkedHashSet<>();
     private final List<String> outdatedPages = new ArrayList<>();
     private long[] heldBlocks = {};
@@ -126,8 +127,11 @@ public final class HistoryCopy {
         copier.mirrorUnchecked(ArchiveKeys.MEMBERS)
                 .forEach(
                         key -> LOG.warn("leaving out {}, which cannot be read. Its blocks have all that it held", key));
+        List<Catalog> copies = new ArchivedCatalogs(copy).readEachSound(Long.MAX_VALUE);
         for (SizedRun each : catalog.allRuns()) {
-            if (each.run().kind().isKnown()) {
+            if (each.run().truncation() != null && hasLonger(copies, each.run())) {
+                postponedRuns.add(each.run());
+            } else if (each.run().kind().isKnown()) {
                 copyRun(each.run());
             } else {
                 // A later release's index may have files of another format.
@@ -140,6 +144,27 @@ public final class HistoryCopy {
         requireOneHistory();
         copyLog(LogPage.start(Math.min(pagedCount, catalog.settledCount())));
         return losses;
+    }
+
+    /**
+     * Checks and mends the runs that a rewind has truncated since the copy got them. A part that was cut again has the old name and
+     * lacks the abandoned heights, so call it only once the copy no longer restores to before that rewind.
+     *
+     * @return how many of their objects both sides lack
+     */
+    public long copyTruncatedRuns() throws IOException {
+        long before = losses;
+        for (SortedRun run : postponedRuns) {
+            copyRun(run);
+        }
+        return losses - before;
+    }
+
+    private static boolean hasLonger(List<Catalog> catalogs, SortedRun run) {
+        return run.kind().isKnown()
+                && catalogs.stream()
+                        .flatMap(each -> each.runs(run.kind()).stream())
+                        .anyMatch(each -> each.run().last() > run.last() && each.run().name().equals(run.name()));
     }
 
     /** Whether a run that could not be copied is one that the source's fleet has merged since, and so may have deleted. */

@@ -307,6 +307,28 @@ class RepeatedBackupTest extends BackedUpFleet {
         assertRestoresToOneOf(Map.of(chain, log(source, chain)), copy);
     }
 
+    @Test
+    void theBackupAfterARewindMendsTheRunsThatItTruncated() throws IOException {
+        chain = chain.apply(new ChainEvent.LevelRaised(FeatureLevel.ONE));
+        transactions = 3;
+        serve(14);
+        record();
+        backUp(source);
+        finishRewind(beginRewind(5));
+        List<String> truncated = new ArchivedCatalogs(source, chain)
+                .read().runs().stream()
+                        .filter(each -> each.run().truncation() != null)
+                        .flatMap(each -> each.run().parts())
+                        .map(ArchivedRuns::key)
+                        .toList();
+        Parallel.forEach(truncated, 1, key -> copy.delete(key, TIMEOUT));
+
+        assertThat(backUp(source).losses()).isZero();
+
+        assertThat(copy.keys()).containsAll(truncated);
+        assertThat(truncated).isNotEmpty();
+    }
+
     private static ObjectStore readOnly(ObjectStore place) {
         return watched(place, call -> {
             if (call.matches("(put|delete).*")) {

@@ -9,6 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.Random;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.storage.catalog.LogWitness;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,14 +204,75 @@ class StoreRewindTest {
         assertThat(truncatedRuns()).isNotEmpty();
 
         FakeObjectStore copy = new FakeObjectStore();
-        Path scratch = Files.createDirectories(folder.resolve("scratch"));
-        HistoryCopy history = new HistoryCopy(
-                fleet.bucket, copy, fleet.granted(), List.of(fleet.catalog()), Recheck.EVERYTHING, scratch);
+        HistoryCopy history = historyCopy(copy);
         assertThat(history.copy(0, Duration.ZERO)).isZero();
         history.commit();
         history.prune();
 
         assertArchived(copy);
+    }
+
+    /** A part that is cut again after a rewind has the old name, and lacks the abandoned heights. */
+    @Test
+    void aBackupMendsNoTruncatedRunWhileTheCopyRestoresToBeforeTheRewind() throws IOException {
+        start(1, Stores.TINY.policy(), 30);
+        fleet.rest();
+        FakeObjectStore copy = new FakeObjectStore();
+        HistoryCopy first = historyCopy(copy);
+        first.copy(0, Duration.ZERO);
+        first.commit();
+        StoreFleet.Ledger before = fleet.ledger();
+        Chain recorded = fleet.granted();
+
+        fleet.skippedTasks.add("merge");
+        fleet.rewindTo(4);
+        fleet.grow(1);
+        List<String> lost = truncatedRuns().stream()
+                .flatMap(each -> each.run().parts())
+                .filter(Part::canRebuild)
+                .map(ArchivedRuns::key)
+                .toList();
+        for (String key : lost) {
+            fleet.bucket.delete(key, Archives.TIMEOUT);
+            copy.delete(key, Archives.TIMEOUT);
+        }
+        fleet.wipe(ID);
+        for (int rounds = 0; !fleet.bucket.keys().containsAll(lost); rounds++) {
+            assertThat(rounds).isLessThan(1000);
+            fleet.round();
+        }
+
+        HistoryCopy second = historyCopy(copy);
+        second.copy(0, Duration.ZERO);
+        assertNoWrongAnswerFrom(copy, before, recorded);
+
+        second.commit();
+        assertThat(second.copyTruncatedRuns()).isZero();
+        assertThat(copy.keys()).containsAll(lost);
+    }
+
+    private void assertNoWrongAnswerFrom(FakeObjectStore copy, StoreFleet.Ledger ledger, Chain chain) throws IOException {
+        FakeObjectStore place = new FakeObjectStore();
+        Archive archive = Archives.over(place);
+        for (String key : copy.keys()) {
+            place.put(key, copy.get(key, Archives.TIMEOUT).orElseThrow(), Archives.TIMEOUT);
+        }
+        try (BlockStore restored = Stores.open(folder.resolve("restored"), Stores.TINY, archive, () -> {})) {
+            restored.upkeep().follow(chain, () -> true, LogWitness.NONE);
+            restored.upkeep().allowSkip(ledger.log().size());
+            Stores.work(restored);
+            List<Block> sealed = ledger.chain().stream()
+                    .filter(block -> block.height() <= restored.usage().sealedHeight() + 1)
+                    .toList();
+            Stores.add(restored, sealed.getLast());
+            var _ = Stores.refusals(restored, sealed, fleet.names, new Random(1));
+        }
+    }
+
+    private HistoryCopy historyCopy(ObjectStore copy) throws IOException {
+        Path scratch = Files.createDirectories(folder.resolve("scratch"));
+        return new HistoryCopy(
+                fleet.bucket, copy, fleet.granted(), List.of(fleet.catalog()), Recheck.EVERYTHING, scratch);
     }
 
     @Test
