@@ -41,3 +41,5 @@
 - [A full or read-only archive could not be backed up](full-archive-not-backed-up.md)
 - [After a rewind, a gap in the copy's log stopped every backup](gap-in-copy-stops-backups.md)
 - [A repeat missed damage in small objects, and frequent backups could starve the collector](small-objects-and-frequent-holds.md)
+- [A restored fleet served half of a fork that had been posted in a burst](restore-ends-half-a-burst.md)
+- [A killed backup could give a copy from before a rewind a run that lacked its last heights](truncated-run-mends-older-copy.md)

@@ -64,3 +64,5 @@
 - [A catalog that landed just after a put-back hid it](late-catalog-hides-put-back.md)
 - [An unmarked later starting state brought an account back (partly open)](unmarked-state-revives-account.md)
 - [A backup brought back an import that a restore had undone](backup-revives-undone-import.md)
+- [Folding two bases that overlapped could stop sealing for good](straddling-bases-stop-sealing.md)
+- [An import that ended during a return by rewind gave one block two answers](import-during-a-return.md)

@@ -164,7 +164,8 @@ public final class HistoryCopy {
         return run.kind().isKnown()
                 && catalogs.stream()
                         .flatMap(each -> each.runs(run.kind()).stream())
-                        .anyMatch(each -> each.run().last() > run.last() && each.run().name().equals(run.name()));
+                        .anyMatch(each -> each.run().last() > run.last()
+                                && each.run().name().equals(run.name()));
     }
 
     /** Whether a run that could not be copied is one that the source's fleet has merged since, and so may have deleted. */

@@ -53,7 +53,7 @@ public final class RunningFleet implements PastImport.Fleet {
                 request.send();
                 return;
             } catch (ApiException e) {
-                if (!e.code().equals(AdminClient.REPLICAS_BEHIND)) {
+                if (!e.code().equals(AdminClient.REPLICAS_BEHIND) && !e.code().equals(AdminClient.REWINDING)) {
                     throw e.status() == 409 ? new SetupException(String.valueOf(e.getMessage()), e) : e;
                 }
                 bulk.progress.doing("waiting, since " + e.getMessage());

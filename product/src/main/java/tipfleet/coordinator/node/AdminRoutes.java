@@ -162,6 +162,7 @@ final class AdminRoutes {
         } else if (!forwarded(call, "/v1/imported", past)) {
             pastCheck.require(past, host.observe().join().status());
             commit(new Command.ImportPast(past));
+            PastCheck.requireTaken(past, host.observe().join().status().chain());
         }
         call.respondJson(200, past);
     }

@@ -70,6 +70,13 @@ final class PastCheck {
         }
     }
 
+    /** Call it after the commit, since the log ignores an import during a rewind. */
+    static void requireTaken(ImportedPast past, Chain chain) {
+        if (chain.past() == null || chain.past().firstHeight() > past.firstHeight()) {
+            throw new ApiException(409, AdminClient.REWINDING, "the fleet is in the middle of a rewind");
+        }
+    }
+
     private void requireCatalog(ImportedPast past, Chain chain) {
         try {
             Catalog catalog = new ArchivedCatalogs(archive, chain).read();

@@ -102,7 +102,6 @@ public final class StateEncoding implements StateFunctions {
 
     @Override
     public Bytes restored(Bytes state, long id) {
-        Snapshot snapshot = snapshot(state);
-        return encode(snapshot.withChain(snapshot.chain().restoredBy(id)));
+        return encode(snapshot(state).restoredBy(id));
     }
 }

@@ -22,4 +22,12 @@ public record PublisherWord(
         @Nullable BlockInfo offeredFork,
         boolean overdue) {
     public static final PublisherWord NONE = new PublisherWord(false, 0, false, List.of(), null, false);
+
+    /** No node can have this name, since it has spaces. */
+    private static final String LOST_FEED = "a feed from before the restore";
+
+    /** The branch then waits as for any feed that never returns: until a 202 for its newest block. */
+    PublisherWord awaitingLostFeed() {
+        return new PublisherWord(lost, reportedHead, expectsReports, List.of(LOST_FEED), offeredFork, overdue);
+    }
 }

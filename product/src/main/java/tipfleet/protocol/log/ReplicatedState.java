@@ -89,7 +89,16 @@ public final class ReplicatedState {
                     0, chain, null, RosterTable.Contents.EMPTY, drained, null, null, false, PublisherWord.NONE, false);
         }
 
+        /** A restore may have lost the rest of a burst, so only a new post ends a provisional branch. */
+        public Snapshot restoredBy(long id) {
+            return with(chain.restoredBy(id), chain.provisional() == null ? word : word.awaitingLostFeed());
+        }
+
         public Snapshot withChain(Chain newer) {
+            return with(newer, word);
+        }
+
+        private Snapshot with(Chain newer, PublisherWord newerWord) {
             return new Snapshot(
                     term,
                     newer,
@@ -99,7 +108,7 @@ public final class ReplicatedState {
                     tooDeepFork,
                     startedTip,
                     leavesDeadBranch,
-                    word,
+                    newerWord,
                     startIsHidden);
         }
     }
@@ -453,7 +462,9 @@ public final class ReplicatedState {
     private Outcome importPast(ImportedPast past) {
         boolean isLower =
                 chain.past() == null || past.firstHeight() < chain.past().firstHeight();
-        return isLower && chain.level() >= FeatureLevel.ONE
+        // A rewind may end on a block that has been served, which must get the past that it had then.
+        boolean mustWait = chain.rewind() != null && chain.level() >= FeatureLevel.TWO;
+        return isLower && !mustWait && chain.level() >= FeatureLevel.ONE
                 ? advance(new ChainEvent.PastImported(past))
                 : new Outcome.Ignored();
     }

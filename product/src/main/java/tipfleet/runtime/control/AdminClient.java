@@ -17,6 +17,7 @@ import tipfleet.runtime.os.FleetId;
 /** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
 public final class AdminClient {
     public static final String REPLICAS_BEHIND = "replicas_behind";
+    public static final String REWINDING = "rewinding";
     public static final String LAST_REPLICA =
             "%s is the last replica that serves, or may soon; --force drains it all the same";
 
@@ -75,7 +76,7 @@ public final class AdminClient {
                 api.post(node.resolve("/v1/importing"), new Importing(manifest), Importing.class, CHANGE_TIMEOUT));
     }
 
-    /** Says that the archive has that past. It may be repeated, and must be after {@link #REPLICAS_BEHIND}. */
+    /** Says that the archive has that past. It may be repeated, and must be after {@link #REPLICAS_BEHIND} or {@link #REWINDING}. */
     public void imported(ImportedPast past) throws IOException, InterruptedException {
         firstAnswer(node -> api.post(node.resolve("/v1/imported"), past, ImportedPast.class, CHANGE_TIMEOUT));
     }

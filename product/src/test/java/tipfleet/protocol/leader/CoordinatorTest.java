@@ -682,6 +682,26 @@ class CoordinatorTest implements Effects {
         endsAfter(SECOND, rival, feed);
     }
 
+    /** The backup's record may be from the middle of the burst. */
+    @Test
+    void afterARestoreABurstWaitsForItsPublisherHoweverLongTheFeedsAreWell() {
+        BlockInfo rival = beginBurst();
+        ReplicatedState recorded = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+        log.forEach(recorded::apply);
+
+        coordinator.restore(recorded.snapshot().restoredBy(7), now);
+        term = Terms.of(2, 1);
+        coordinator.elected(term);
+        settle();
+        subscribe(feed, 2);
+        beat(20 * SECOND, IDLE, feed);
+
+        assertThat(chain().head().block()).isEqualTo(head);
+        assertThat(coordinator.status(now).leading().awaitedFeeds()).hasSize(1);
+        postPlainly(rival);
+        endsAfter(1_500 * MILLISECOND, rival, feed);
+    }
+
     @Test
     void every202StartsThePauseAgain() {
         BlockInfo rival = beginBurst();

@@ -16,6 +16,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.ForkOffer;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.LogCut;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogStamp;
@@ -139,6 +140,31 @@ class RewindTest extends PostedLog {
     private List<Hash> rewindTo(List<BlockInfo> branch) {
         assertThat(apply(request(branch, returning()))).isEqualTo(Verdict.REGISTERED);
         return cross();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImportWaitsForTheEndOfARewind(boolean comesFirst) {
+        state.apply(new Command.RaiseLevel(0, FeatureLevel.TWO));
+        List<BlockInfo> old = serveLine(30);
+        Finality served = chain().tip().finality();
+        rewindTo(line(old.get(5), 25));
+        Command imported =
+                new Command.ImportPast(new ImportedPast(0, old.getFirst().height(), 0));
+        Command back = request(old.subList(6, 30), returning());
+
+        if (comesFirst) {
+            state.apply(imported);
+            assertThat(apply(back)).isEqualTo(Verdict.KNOWN);
+        } else {
+            assertThat(apply(back)).isEqualTo(Verdict.REGISTERED);
+            state.apply(imported);
+            assertThat(cross()).containsExactly(old.getLast().hash());
+            assertThat(chain().tip().finality()).isEqualTo(served);
+            state.apply(imported);
+        }
+
+        assertThat(chain().past()).isNotNull();
     }
 
     @Test

@@ -18,9 +18,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tipfleet.storage.index.Index;
-import tipfleet.storage.run.SizedRun;
-import tipfleet.storage.run.SortedRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,8 +58,11 @@ import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockjson.StateMarks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.Eviction;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.testing.KnownIssue;
 
@@ -130,7 +130,8 @@ class ImportedPastTest {
         fleet.rest();
 
         copy(withPast, fleet.bucket);
-        new ArchivedCatalogs(fleet.archive, fleet.granted()).putTwice(fleet.catalog().join(lower));
+        new ArchivedCatalogs(fleet.archive, fleet.granted())
+                .putTwice(fleet.catalog().join(lower));
         fleet.past = imported;
         fleet.skippedTasks.add("merge");
         for (boolean isWiped : List.of(false, true)) {
@@ -155,7 +156,8 @@ class ImportedPastTest {
     }
 
     private List<Index> straddlingBases() throws IOException {
-        List<SortedRun> runs = fleet.catalog().runs().stream().map(SizedRun::run).toList();
+        List<SortedRun> runs =
+                fleet.catalog().runs().stream().map(SizedRun::run).toList();
         return runs.stream()
                 .filter(run -> run.kind().isBase()
                         && runs.stream().anyMatch(other -> other.kind().equals(run.kind()) && other.straddles(run)))

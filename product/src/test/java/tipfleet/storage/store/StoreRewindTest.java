@@ -8,12 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Random;
-import tipfleet.storage.archive.Archive;
-import tipfleet.storage.archive.Archives;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.storage.catalog.LogWitness;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,13 +17,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.backup.HistoryCopy;
 import tipfleet.backup.Recheck;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.catalog.ArchivedLog;
+import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchiveTurns;
@@ -251,7 +251,8 @@ class StoreRewindTest {
         assertThat(copy.keys()).containsAll(lost);
     }
 
-    private void assertNoWrongAnswerFrom(FakeObjectStore copy, StoreFleet.Ledger ledger, Chain chain) throws IOException {
+    private void assertNoWrongAnswerFrom(FakeObjectStore copy, StoreFleet.Ledger ledger, Chain chain)
+            throws IOException {
         FakeObjectStore place = new FakeObjectStore();
         Archive archive = Archives.over(place);
         for (String key : copy.keys()) {
