@@ -15,6 +15,18 @@ One fingerprint for the whole past could not judge a catalog from between two im
 
 **What stays.** An import by release 0.7.0 has no fingerprint. If it was the corrected one, a backup with the undone one is still believed when it takes the archive's place.
 
+**No rule can be right in every run.** Take two runs of release 0.7.0. Both import X, are backed up to B, and are restored to before the import. The first imports X again, and the second Y, under the same hashes.
+Then the replicas' disks are lost, B takes the archive's place, and the fleet is upgraded. That release's chain has only the heights of a past, so nothing that is left depends on the choice. In the first run the fleet must serve X, and in the second that is wrong.
+
+If the backup comes after the upgrade, the upgrade could have recorded a fingerprint. We tried to take one from the archive, in tests of the store:
+
+| Case | Result |
+| --- | --- |
+| B is in place by then | The undone import becomes the fleet's for good, and a folder with the right one is refuted. Its replica would delete the last right copy. |
+| 0.7.0 made two imports | It did not record where they meet, so one fingerprint covers both, and refutes a true backup from between them. |
+
+A vote of the replicas on each run would avoid both, and was not built. It needs a new command in the log, and every tip would carry a list that grows with the past. Deleting the undone import's backups closes the case, and the manual says so.
+
 **Cost.** Each tip carries three more numbers for each import.
 
 **Tests.** In `ImportedPastTest`: `aBackupWithAnImportThatARestoreHasUndoneLendsNoRunAndIsNotRenewed`, `importsThatAPutBackTookAreRepeatedOneByOneAndWithNoOtherContent`, and `norIfRelease070MadeTheCorrectedImport`, which is expected to fail.

@@ -44,8 +44,9 @@ A replica that starts between the chain's log hash and the first catalog with on
 | Remedy | Why not |
 | --- | --- |
 | A checksum of each part in the catalog | The upgrade can only take it from the archive, so a swap before or during the upgrade is recorded as true. A year has over three million parts, and every replica holds the catalog. |
+| Guarding reads before the upgrade has ended, too | Tried. No catalog can vouch for the runs until they have been read, so every upgrade in `CatalogUpgradeTest` stopped. And the two runs above stay alike. |
 | Cutting all history again | It is sound once it has ended, but every fleet would read all its blocks twice, and the case stays open until then. |
 
-Neither closes the case, and deleting those backups does. The changelog's upgrade steps say so. Any backup from after the fleet's last restore by 0.5.0 is safe.
+None closes the case, and deleting those backups does. The changelog's upgrade steps say so. Any backup from after the fleet's last restore by 0.5.0 is safe.
 
 **Tests.** The cases of `PutBackTest` that name release 0.5.0, and `DroppedBlockTest.aPeerConfirmsOnlyItsOwnFinalBlocksAndOneThatServesMustAnswer`.

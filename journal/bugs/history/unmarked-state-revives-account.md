@@ -10,6 +10,16 @@ It never decides that a block is a state, which is how [the earlier guess](start
 
 **What stays.** A state of very few accounts cannot be told from a block that lists a few which it only touched. A part of a state repeats only its share of the accounts, and a true part may repeat what the block before it changed, so parts are not judged.
 
+**No rule can be right for every file.** We ran two fleets of release 0.7.0 on the same 24 blocks. Block 0 lists A and B with 7 each, block 1 lists A with 8, and the rest are empty.
+
+| Fleet | Block 1 is | B at the tip |
+| --- | --- | --- |
+| Began at block 0 | A plain block with a reward | 7 |
+| Began at block 1, and imported block 0 below it | Its starting state, which B has left | 0 |
+
+Their `export --chain` gave the same bytes. So it did when each fleet's first post had `stateFrom=2`, which makes the state one in parts. An import gets nothing but that file, so either answer is wrong for one fleet.
+A refusal would be safe, but every ledger has blocks that lack an earlier account. The same pair exists for a state of any size, since any list of accounts is also a valid plain block.
+
 **Cost.** One more pass over the import's notes, and a few blocks read for each suspect. A suspect that drops nothing has all blocks below it read once more. A publisher that lists many unchanged accounts may need the option.
 
 **Found afterwards**, by a model that tried to break it:
