@@ -112,6 +112,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Gateway overload](gateway-overload.md) | A gateway measures how far each replica is behind, and sends extra attempts only to those that keep up. Its limits are **replaced** by [windows](admission.md). |
 | [Admission](admission.md) | Replicas set windows by their measured speed, and one queue decides by client, cost and deadline. |
 | [Idle connections at the limit](idle-connections.md) | A new connection replaces the one that has been idle longest, and the server stays ready. |
+| [Only HTTP/1.1 at the balancers](only-http-1.1.md) | HTTP/2 in HAProxy passed the limits on connections and hid cut bodies, so the shipped files no longer offer it. |
 | [Deadlines on the link](deadlines-on-the-link.md) | A call carries the time that its gateway has left, as a duration. |
 | [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
 | [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. Bundles made a search of 2,000 evicted blocks take 0.4 s, where it took over 5. |

@@ -24,3 +24,5 @@
 - [After an upgrade from 0.4.0, a replica with many small blocks served nothing until nearly all were sealed](upgrade-start-is-quadratic.md)
 - [The upgrade from 0.4.0 renamed every replica, so a drained one served again](upgrade-undrains-replica.md)
 - [4,000 streams made the shipped HAProxy files hang every other client](streams-fill-the-balancer.md)
+- [The shipped balancers ended a cut body as if it were whole, over HTTP/2 and HTTP/1.0](balancers-hide-cut-bodies.md)
+- [6,000 wallets that polled over HTTP/2 made HAProxy hang every new client](pollers-fill-the-balancer.md)

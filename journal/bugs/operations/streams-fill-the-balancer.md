@@ -9,7 +9,7 @@ Found by a model that tested clients and balancers.
 **Fix.** Each file refuses streams and WebSockets well below its limit, and earlier for a client that has many. A crowded HAProxy also keeps no connection idle, and at last closes new ones from a greedy address.
 The limits rose so that the 4,000 which worked before still do. A plain limit for each address was rejected, since behind another proxy all clients have one.
 
-**The first fix was not enough.** A second model opened 11,889 streams over 120 connections of HTTP/2, and HAProxy ran out of descriptors. The rules now count requests as well as connections (`streamsThatShareConnectionsAreCountedToo`).
+**The first fix was not enough.** A second model opened 11,889 streams over 120 connections of HTTP/2, and HAProxy ran out of descriptors. Rules that counted requests as well as connections mended that, and were **replaced** by [speaking only HTTP/1.1](../../only-http-1.1.md).
 They also took Java's `Upgrade: h2c` for a WebSocket, and refused such queries when streams were full.
 
 The first model saw that a page of `/v1/blocks` had 2 s, where other lists have 15 s. It now has as long (`longCallIsAskedOnceAndAnswered`).

@@ -1,21 +1,17 @@
 package tipfleet.serving.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -80,7 +76,7 @@ class BalancerFilesIT {
     @ParameterizedTest
     @ValueSource(strings = {"haproxy", "nginx"})
     void aReplicaThatHangsUpOrIsSilentToTheLastBringsARefusal(String balancer) throws Exception {
-        HttpServer replica = readyReplica();
+        HttpServer replica = StubServer.start();
         replica.createContext("/", HttpExchange::close);
         replica.createContext("/silent", _ -> {});
         int port = FreePorts.findRange(1);
@@ -168,7 +164,13 @@ class BalancerFilesIT {
                 Child _ = start("haproxy", replica.server.port(), port)) {
             await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
             while (open.size() < 6100) {
-                open.add(new Wire(port, "127.0.0.2"));
+                try {
+                    open.add(new Wire(port, "127.0.0.2"));
+                } catch (SocketException e) {
+                    // HAProxy's rejection can arrive before connect() returns.
+                    assertThat(e).hasMessageContaining("reset");
+                    assertThat(open.size()).isGreaterThan(5490);
+                }
             }
 
             assertThat(open.getLast().closedByServer()).isTrue();
@@ -184,66 +186,43 @@ class BalancerFilesIT {
         }
     }
 
-    @Test
-    void streamsThatShareConnectionsAreCountedToo() throws Exception {
-        Queue<OutputStream> streams = new ConcurrentLinkedQueue<>();
-        HttpServer replica = readyReplica();
-        replica.createContext("/v1/stream", exchange -> {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().flush();
-            streams.add(exchange.getResponseBody());
-        });
-        List<Wire> open = new ArrayList<>();
+    @ParameterizedTest
+    @ValueSource(strings = {"haproxy", "nginx"})
+    void aCutBodyShowsOverHttp11AndOtherVersionsAreRefused(String balancer) throws Exception {
+        HttpServer replica = StubServer.start();
         int port = FreePorts.findRange(1);
-        try (Child _ = start("haproxy", replica.getAddress().getPort(), port)) {
-            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
-            while (open.size() < 40) {
-                open.add(new Wire(port, "127.0.0.2").send(hundredStreamsOverHttp2()));
-                TestServer.eventually().until(() -> keepAlive(streams) >= 100 * open.size());
-            }
+        try (Child _ = start(balancer, replica.getAddress().getPort(), port)) {
+            // Another balancer's health checks may use HTTP/1.0.
+            await().ignoreExceptions().until(() -> send(port, "GET /health/ready HTTP/1.0\r\n\r\n") == 200);
 
-            for (String from : List.of("127.0.0.2", "127.0.0.3")) {
-                try (Wire next = new Wire(port, from)) {
-                    assertThat(next.get("/v1/stream").status()).isEqualTo(from.equals("127.0.0.2") ? 503 : 200);
-                }
+            try (Wire wire = new Wire(port)) {
+                assertThat(wire.get("/cut").headers()).containsEntry("Transfer-Encoding", "chunked");
+                assertThat(new String(wire.rest(), ISO_8859_1)).isNotEmpty().doesNotEndWith("\r\n0\r\n\r\n");
+            }
+            try (Wire wire = new Wire(port)) {
+                Wire.Response refusal = wire.send("GET /cut HTTP/1.0\r\n\r\n").read();
+                assertThat(refusal.status()).isEqualTo(505);
+                assertThat(refusal.headers()).containsEntry("Content-Type", "application/json");
+                assertThat(refusal.at("/error/code")).isEqualTo("http_version");
             }
         } finally {
             replica.stop(0);
-            for (Wire wire : open) {
-                wire.close();
+        }
+    }
+
+    /** Its streams would share a connection, and so pass every limit on connections. */
+    @Test
+    void haproxyRefusesAClientThatBeginsWithHttp2() throws Exception {
+        int port = FreePorts.findRange(1);
+        try (TestServer replica = new TestServer();
+                Child _ = start("haproxy", replica.server.port(), port)) {
+            await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
+
+            try (Wire wire = new Wire(port)) {
+                wire.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0");
+                assertThat(new String(wire.bytes(12), ISO_8859_1)).isEqualTo("HTTP/1.1 400");
             }
         }
-    }
-
-    /** Returns how many there are. */
-    private static int keepAlive(Queue<OutputStream> streams) throws IOException {
-        for (OutputStream stream : streams) {
-            stream.write('\n');
-            stream.flush();
-        }
-        return streams.size();
-    }
-
-    private static HttpServer readyReplica() throws IOException {
-        HttpServer replica = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
-        replica.createContext("/health/ready", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("{\"status\":\"ready\"}".getBytes(StandardCharsets.UTF_8));
-            }
-        });
-        replica.start();
-        return replica;
-    }
-
-    private static String hundredStreamsOverHttp2() {
-        // In HPACK: GET, http, the authority "test", and the path.
-        String fields = "\202\206\1\4test\4\12/v1/stream";
-        StringBuilder frames = new StringBuilder("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0");
-        for (int stream = 1; stream < 200; stream += 2) {
-            frames.append("\0\0%c\1\5\0\0\0%c%s".formatted(fields.length(), stream, fields));
-        }
-        return frames.toString();
     }
 
     /** False if the WebSocket is refused. An event stream must then be refused too. */

@@ -3,11 +3,15 @@ package tipfleet.serving.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,41 +25,49 @@ import tipfleet.serving.gateway.TestGateway;
 /** The shipped HAProxy file for a public API, in front of a gateway. */
 @Tag("tools")
 class PublicProxyIT {
+    private static final int CURL_PARTIAL_FILE = 18;
+
     @TempDir
     private Path folder;
 
     private final int port = FreePorts.findRange(1);
 
-    @Test
-    void itServesKnownKeysOverHttp2UpToTheirQuotasAndLogsTheirUsage() throws Exception {
-        run(
+    @BeforeEach
+    void writeCertificateAndKeys() throws Exception {
+        try (Child openssl = start(
                 "sh",
                 "-c",
-                "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out ca.pem && cat ca.pem key.pem >site.pem");
+                "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out ca.pem && cat ca.pem key.pem >site.pem")) {
+            openssl.awaitExit(0);
+        }
         Files.writeString(folder.resolve("keys.map"), "secret-a alice:100000\nsecret-b bob:1\n");
+    }
+
+    @Test
+    void itServesKnownKeysUpToTheirQuotasAndLogsTheirUsage() throws Exception {
         try (TestServer replica = new TestServer();
                 TestGateway gateway = TestGateway.inFrontOf(replica);
                 Child proxy = haproxy(gateway.port())) {
             await().atMost(Child.PATIENCE)
                     .untilAsserted(() -> assertThat(curl("/v1/tip", "-HX-Api-Key: secret-a"))
-                            .startsWith("HTTP/2 200")
+                            .startsWith("HTTP/1.1 200")
                             .contains("ledger-block: 9:"));
 
-            assertThat(curl("/v1/tip")).startsWith("HTTP/2 401");
-            assertThat(curl("/v1/tip?_apikey=alice")).startsWith("HTTP/2 401");
-            assertThat(curl("/metrics?_apikey=secret-a")).startsWith("HTTP/2 404");
+            assertThat(curl("/v1/tip")).startsWith("HTTP/1.1 401");
+            assertThat(curl("/v1/tip?_apikey=alice")).startsWith("HTTP/1.1 401");
+            assertThat(curl("/metrics?_apikey=secret-a")).startsWith("HTTP/1.1 404");
             await().atMost(Child.PATIENCE).untilAsserted(() -> {
                 assertThat(curl("/v1/tip?_apikey=secret-b"))
-                        .startsWith("HTTP/2 429")
+                        .startsWith("HTTP/1.1 429")
                         .contains("over_quota");
-                assertThat(curl("/rpc?apikey=secret-b", "-d{}")).contains("HTTP/2 429", "-32005", "over_quota");
-                assertThat(curl("/api/?apikey=secret-b")).contains("HTTP/2 429", "NOTOK", "over_quota");
+                assertThat(curl("/rpc?apikey=secret-b", "-d{}")).contains("HTTP/1.1 429", "-32005", "over_quota");
+                assertThat(curl("/api/?apikey=secret-b")).contains("HTTP/1.1 429", "NOTOK", "over_quota");
                 assertThat(curl("/v1/stream?_apikey=secret-b", "-HAccept: text/event-stream"))
-                        .contains("HTTP/2 200", "event: unavailable\ndata: {", "over_quota");
-                assertThat(curl("/v1/tip", "-XOPTIONS")).startsWith("HTTP/2 204");
+                        .contains("HTTP/1.1 200", "event: unavailable\ndata: {", "over_quota");
+                assertThat(curl("/v1/tip", "-XOPTIONS")).startsWith("HTTP/1.1 204");
                 assertThat(curl("/api?module=account&action=txlist&startblock=7&apikey=secret-a&address=" + Sample.BOB))
                         .contains("\"OK\"");
-                assertThat(proxy.output()).containsPattern("alice HTTP/2.0 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=16");
+                assertThat(proxy.output()).containsPattern("alice HTTP/1.1 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=16");
             });
             assertThat(curl(
                             "/v2/api/",
@@ -65,13 +77,58 @@ class PublicProxyIT {
             replica.gate.mode = ManualGate.Mode.REFUSE;
             await().atMost(Child.PATIENCE).until(() -> proxy.output().contains("has no server available"));
             assertThat(curl("/rpc?apikey=secret-a", "-d{}"))
-                    .startsWith("HTTP/2 429")
+                    .startsWith("HTTP/1.1 429")
                     .contains("-32005");
             assertThat(curl("/v1/stream?_apikey=secret-a", "-HAccept: text/event-stream"))
-                    .startsWith("HTTP/2 200")
+                    .startsWith("HTTP/1.1 200")
                     .contains("content-type: text/event-stream", "event: unavailable");
             assertThat(proxy.output()).doesNotContain("secret");
         }
+    }
+
+    @Test
+    void aCutBodyShowsWhicheverVersionTheClientPrefers() throws Exception {
+        HttpServer gateway = StubServer.start();
+        try (Child _ = haproxy(gateway.getAddress().getPort())) {
+            awaitProxy();
+
+            try (Child reader = startCurl("/cut?_apikey=secret-a", "--http2", "-obody", "-w%{http_code}")) {
+                assertThat(reader.awaitExit(CURL_PARTIAL_FILE)).isEqualTo("200");
+            }
+            assertThat(curl("/cut?_apikey=secret-a", "--http1.0", "-obody", "-w%{http_code}"))
+                    .isEqualTo("505");
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    @Test
+    void inACrowdAPollerThatPrefersHttp2KeepsNoConnection() throws Exception {
+        HttpServer gateway = StubServer.start();
+        List<Wire> crowd = new ArrayList<>();
+        try (Child _ = haproxy(gateway.getAddress().getPort())) {
+            awaitProxy();
+            String twice = "/health/ready?_apikey=secret-a&poll=[1-2]";
+            String[] countConnections = {"--http2", "-obody", "-w%{http_code}:%{num_connects} "};
+            assertThat(curl(twice, countConnections)).isEqualTo("200:1 200:0 ");
+
+            while (crowd.size() < 4100) {
+                crowd.add(new Wire(port, "127.0.0.3"));
+            }
+
+            assertThat(curl(twice, countConnections)).isEqualTo("200:1 200:1 ");
+        } finally {
+            gateway.stop(0);
+            for (Wire wire : crowd) {
+                wire.close();
+            }
+        }
+    }
+
+    private void awaitProxy() {
+        await().atMost(Child.PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(curl("/health/ready?_apikey=secret-a")).contains("\"ready\""));
     }
 
     private Child haproxy(int gatewayPort) throws IOException {
@@ -97,7 +154,13 @@ class PublicProxyIT {
     }
 
     private String curl(String target, String... options) throws Exception {
-        return run(Stream.concat(
+        try (Child curl = startCurl(target, options)) {
+            return curl.awaitExit(0);
+        }
+    }
+
+    private Child startCurl(String target, String... options) throws IOException {
+        return start(Stream.concat(
                         Stream.of(
                                 "curl",
                                 "-si",
@@ -110,9 +173,7 @@ class PublicProxyIT {
                 .toArray(String[]::new));
     }
 
-    private String run(String... command) throws Exception {
-        try (Child child = Child.start(folder, new ProcessBuilder(command).directory(folder.toFile()))) {
-            return child.awaitExit(0);
-        }
+    private Child start(String... command) throws IOException {
+        return Child.start(folder, new ProcessBuilder(command).directory(folder.toFile()));
     }
 }
