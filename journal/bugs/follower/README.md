@@ -52,3 +52,4 @@
 - [A return to a long abandoned branch was never followed](return-to-long-branch.md)
 - [The follower lost the ledger by rewinding to the fleet's own block](rewind-to-own-block.md)
 - [`follow` raised `Ledger-Lost` for a return that it then followed](return-warns-falsely.md)
+- [A fork that took over 5 s to read made the fleet refuse queries](slow-reading-loses-ledger.md)

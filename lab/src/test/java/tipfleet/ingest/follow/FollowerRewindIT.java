@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -157,8 +160,10 @@ class FollowerRewindIT extends FollowerFixture {
         answers().assertCatchesUp();
     }
 
-    @Test
-    void aReturnThatForksAtTheFinalHeightIsFollowedWithNoWarning() throws Exception {
+    /** The slow node needs 7 s for the whole branch. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 350})
+    void aReturnThatForksAtTheFinalHeightIsFollowedWithNoWarning(int millisForABlock) throws Exception {
         Anvil twin = startWithShortRival(20);
         follow();
         answers().awaitTip();
@@ -166,7 +171,16 @@ class FollowerRewindIT extends FollowerFixture {
         new FleetAnswers(answers().url(), twin, random).awaitTip();
 
         anvil.mine(1, random);
-        proxy.script = anvil::answer;
+        Set<String> read = ConcurrentHashMap.newKeySet();
+        proxy.script = (method, params) -> {
+            boolean whole = method.equals("eth_getBlockByHash") && params.get(1).asBoolean();
+            if (whole && read.add(params.get(0).stringValue())) {
+                synchronized (read) {
+                    LockSupport.parkNanos(Duration.ofMillis(millisForABlock).toNanos());
+                }
+            }
+            return anvil.answer(method, params);
+        };
 
         await().atMost(Child.PATIENCE)
                 .pollInterval(Duration.ofMillis(5))

@@ -159,6 +159,7 @@ final class BranchChoice {
         private @Nullable Hash leftBlock;
         private @Nullable Long wonAtNanos;
         private @Nullable Long followedAtNanos;
+        private @Nullable Long readAtNanos;
 
         private Node() {}
 
@@ -215,10 +216,18 @@ final class BranchChoice {
             }
         }
 
+        /** The first reading of its branch has come a piece further. The fleet hears of a shallow one only when it is whole. */
+        void isBeingRead(long nowNanos) {
+            synchronized (BranchChoice.this) {
+                readAtNanos = nowNanos;
+            }
+        }
+
         private void headMoved(BlockHeader head, boolean returned) {
             first = null;
             leftBlock = null;
             followedAtNanos = null;
+            readAtNanos = null;
             wonAtNanos = null;
             if (returned) {
                 // That it left the block last time says nothing now. Two followers would otherwise take turns for ever.
@@ -267,6 +276,7 @@ final class BranchChoice {
             return seen != null
                     && wonAtNanos != null
                     && nowNanos - wonAtNanos >= FOLLOW_NANOS
+                    && (readAtNanos == null || nowNanos - readAtNanos >= FOLLOW_NANOS)
                     && (followedAtNanos == null || nowNanos - followedAtNanos >= PIECE_NANOS)
                     && backers.stream()
                             .allMatch(backer -> head.isStill(nowNanos)

@@ -53,6 +53,9 @@ final class ChainCopier {
 
     private @Nullable SentPieces sending;
 
+    /** The last head whose rival has been read whole. Reading it again, after a post that failed, is no progress. */
+    private @Nullable BlockHeader rivalReadFor;
+
     /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
     ChainCopier(
             NodeClient client,
@@ -235,7 +238,7 @@ final class ChainCopier {
             throws IOException, InterruptedException {
         BlockHeader last = branch.getLast();
         if (branch.getFirst().height() > ledger.stateFrom()) {
-            List<Block> blocks = readInPieces(branch);
+            List<Block> blocks = readInPieces(branch, head);
             blocks.set(0, withLostAccounts(blocks.getFirst(), ledger));
             return postStride(Stride.confirmed(blocks, node), head, inherited, ledger);
         }
@@ -257,7 +260,8 @@ final class ChainCopier {
     }
 
     /** A fork of the newest blocks then costs only their piece, however often it comes. */
-    private List<Block> readInPieces(List<BlockHeader> branch) throws InterruptedException {
+    private List<Block> readInPieces(List<BlockHeader> branch, BlockHeader head) throws InterruptedException {
+        boolean forks = !branch.getFirst().parent().equals(head.hash());
         alreadyRead.keySet().retainAll(branch);
         List<BlockHeader> unread = branch.stream()
                 .filter(header -> !alreadyRead.containsKey(header))
@@ -268,7 +272,11 @@ final class ChainCopier {
                     reader.read(piece.stream().map(BlockHeader::hash).toList()).iterator();
             node.requireCanonical(piece.getLast());
             piece.forEach(header -> alreadyRead.put(header, blocks.next()));
+            if (forks && !head.equals(rivalReadFor)) {
+                sightings.isBeingRead(System.nanoTime());
+            }
         }
+        rivalReadFor = forks ? head : null;
         return branch.stream().map(alreadyRead::remove).collect(Collectors.toCollection(ArrayList::new));
     }
 
