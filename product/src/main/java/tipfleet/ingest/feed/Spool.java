@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,6 +39,8 @@ import tipfleet.storage.blockfile.EncodedBlock;
  * <p>A file stays while its block is unsettled. After that it goes only when the archive has it, or with proof that it
  * was never served: it was refused, it was seen to leave the chain without settling, or the chain rules it out. So a chain that is old, or a
  * restart, can cost a needless upload but never a block.
+ *
+ * <p>Heartbeats need this object's lock, so it is never held for the disk, which may hang.
  */
 final class Spool {
     /** A registration whose answer was lost, in an election or with the last process, may still commit. */
@@ -87,12 +91,25 @@ final class Spool {
     private final Path directory;
     private final LongSupplier clock;
     private final DiskCalls disk;
+    private final Predicate<Path> deleter;
     private final Map<BlockInfo, Entry> entries = new LinkedHashMap<>();
+
+    /** The blocks whose files are yet to be deleted. A block leaves it before a new file takes that name. */
+    private final Set<BlockInfo> doomed = ConcurrentHashMap.newKeySet();
+
+    /** Held while files are deleted or found to be gone, so that none is stored meanwhile. Take it before this object's lock. */
+    private final Object names = new Object();
 
     /** Release 0.4.0 named files by digest alone. They can be read only once a chain gives their blocks' hashes. */
     private final Map<Hash, Path> unnamed = new HashMap<>();
 
     Spool(Path directory, LongSupplier clock) throws IOException {
+        this(directory, clock, Spool::delete);
+    }
+
+    /** @param deleter returns whether the file is gone */
+    Spool(Path directory, LongSupplier clock, Predicate<Path> deleter) throws IOException {
+        this.deleter = deleter;
         this.directory = DurableFiles.createDirectories(directory);
         this.clock = clock;
         disk = new DiskCalls(clock);
@@ -155,8 +172,15 @@ final class Spool {
     }
 
     /** For a spool that is never {@linkplain #sweep swept}. A block that is being posted stays. */
-    synchronized void remove(BlockInfo block) {
-        entries.computeIfPresent(block, (_, entry) -> entry.publishers == 0 && delete(path(block)) ? null : entry);
+    void remove(BlockInfo block) {
+        synchronized (this) {
+            Entry entry = entries.get(block);
+            if (entry != null && entry.publishers == 0) {
+                entries.remove(block);
+                doomed.add(block);
+            }
+        }
+        deleteDoomed();
     }
 
     /**
@@ -187,6 +211,7 @@ final class Spool {
                     List.copyOf(drafts.entrySet()),
                     draft -> disk.call(() -> {
                         DurableFiles.sync(draft.getValue());
+                        spare(draft.getKey().info());
                         return Files.move(
                                 draft.getValue(), path(draft.getKey().info()), StandardCopyOption.ATOMIC_MOVE);
                     }));
@@ -210,6 +235,7 @@ final class Spool {
         retain(block, false);
         try {
             DurableFiles.sync(draft);
+            spare(block);
             DurableFiles.move(draft, path(block));
             synchronized (this) {
                 stored(block);
@@ -226,24 +252,41 @@ final class Spool {
     }
 
     /** @param mayBeRegistered false only if the coordinator has refused the block, or never heard of it */
-    synchronized void release(BlockInfo block, boolean mayBeRegistered) {
-        Entry entry = entry(block);
-        entry.publishers--;
-        if (mayBeRegistered) {
-            doubt(entry);
-        } else if (entry.publishers == 0 && !entry.mayBeRegistered && !entry.served && delete(path(block))) {
+    void release(BlockInfo block, boolean mayBeRegistered) {
+        synchronized (this) {
+            Entry entry = entry(block);
+            entry.publishers--;
+            if (mayBeRegistered) {
+                doubt(entry);
+            }
+            if (entry.publishers > 0 || entry.mayBeRegistered || entry.served) {
+                return;
+            }
             entries.remove(block);
+            doomed.add(block);
         }
+        disk.cleanUp(this::deleteDoomed);
     }
 
     /**
      * Deletes the files that nobody needs, and returns the blocks that the archive should have and may lack. One thread
      * calls it, with chains in their order: to an older chain, a new block would seem to have left unserved.
      */
-    synchronized List<Due> sweep(Chain chain) {
+    List<Due> sweep(Chain chain) {
         Set<BlockInfo> unsettled = Set.copyOf(chain.unsettled());
         Set<BlockInfo> served = chain.served();
-        nameOldFiles(Stream.concat(unsettled.stream(), served.stream()));
+        synchronized (names) {
+            nameOldFiles(Stream.concat(unsettled.stream(), served.stream()));
+            unsettled.stream()
+                    .filter(block -> !served.contains(block) && isIdleAndUnserved(block) && Files.notExists(path(block)))
+                    .forEach(this::lost);
+        }
+        List<Due> due = sortOut(chain, unsettled, served);
+        deleteDoomed();
+        return due;
+    }
+
+    private synchronized List<Due> sortOut(Chain chain, Set<BlockInfo> unsettled, Set<BlockInfo> served) {
         long rememberedFrom = LogPage.firstRemembered(chain);
         List<Due> due = new ArrayList<>();
         entries.entrySet().removeIf(named -> {
@@ -254,7 +297,6 @@ final class Spool {
                 entry.seenAt = chain.settledCount();
                 entry.confirmed = true;
                 entry.mayBeRegistered = true;
-                entry.durable &= entry.served || entry.publishers > 0 || !Files.notExists(path(block));
             }
             boolean inDoubt =
                     entry.mayBeRegistered && entry.seenAt == UNSEEN && clock.getAsLong() - entry.inDoubtUntilNanos < 0;
@@ -263,7 +305,8 @@ final class Spool {
                     && !needed
                     && (!entry.mayBeRegistered || entry.seenAt >= rememberedFrom || isRuledOut(block, chain));
             if (!needed && (neverServed || entry.archived || !entry.durable)) {
-                return delete(path(block));
+                doomed.add(block);
+                return true;
             } else if (entry.durable && !entry.archived && (entry.served || !needed)) {
                 due.add(new Due(block, !entry.served ? Duty.IDENTIFY : entry.postedAgain ? Duty.MEND : Duty.UPLOAD));
             }
@@ -292,6 +335,7 @@ final class Spool {
                     || countFailures(block, true) >= MAX_FAILED_CHECKS) {
                 LOG.warn("{} is damaged; publishing its block again restores it", path(block));
                 drop(block);
+                deleteDoomed();
             } else {
                 LOG.warn("cannot check {}: {}", path(block), e.toString());
             }
@@ -322,7 +366,32 @@ final class Spool {
         if (entry != null && entry.publishers == 0) {
             entry.durable = false;
             entry.failedChecks = 0;
-            delete(path(block));
+            doomed.add(block);
+        }
+    }
+
+    private synchronized boolean isIdleAndUnserved(BlockInfo block) {
+        Entry entry = entries.get(block);
+        return entry != null && entry.durable && !entry.served && entry.publishers == 0;
+    }
+
+    private synchronized void lost(BlockInfo block) {
+        Entry entry = entries.get(block);
+        if (entry != null) {
+            entry.durable = false;
+        }
+    }
+
+    private void deleteDoomed() {
+        synchronized (names) {
+            doomed.removeIf(block -> deleter.test(path(block)));
+        }
+    }
+
+    /** For a retained block, which nothing can doom again. It waits for a deletion that is under way. */
+    private void spare(BlockInfo block) {
+        synchronized (names) {
+            doomed.remove(block);
         }
     }
 
@@ -340,6 +409,7 @@ final class Spool {
         known.filter(block -> unnamed.containsKey(block.digest())).forEach(block -> {
             try {
                 DurableFiles.move(Objects.requireNonNull(unnamed.remove(block.digest())), path(block));
+                doomed.remove(block);
                 found(block);
             } catch (IOException e) {
                 LOG.warn("cannot rename the file of block {}: {}", block, e.toString());
@@ -348,7 +418,7 @@ final class Spool {
         unnamed.values().removeIf(Spool::delete);
     }
 
-    private void found(BlockInfo block) {
+    private synchronized void found(BlockInfo block) {
         Entry entry = stored(block);
         // The last process may have taken it to mend the archive.
         entry.postedAgain = true;

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.feed.Spool.Due;
 import tipfleet.ingest.feed.Spool.Duty;
 import tipfleet.protocol.chain.BlockInfo;
@@ -184,6 +190,40 @@ class SpoolTest {
             reopened.check(block);
             assertThat(reopened.has(block)).isEqualTo(found || finished);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletionThatHangsHoldsUpNoHeartbeatAndTakesNoFileThatIsPostedMeanwhile(boolean swept, @TempDir Path folder) throws Exception {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> thawed = new CompletableFuture<>();
+        Spool hung = new Spool(folder, () -> nowNanos, file -> {
+            begun.complete(null);
+            thawed.join();
+            return file.toFile().delete();
+        });
+        put(hung);
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            threads.execute(() -> {
+                hung.release(block, swept);
+                hung.sweep(chain.get());
+                chain.serve(chain.add(rival(), 3));
+                hung.sweep(chain.get());
+            });
+            try {
+                assertThat(begun).succeedsWithin(Duration.ofSeconds(20));
+                assertThat(threads.submit(hung::unserved)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(List.of());
+                assertThat(threads.submit(() -> {
+                    put(hung);
+                    return true;
+                })).failsWithin(Duration.ofMillis(200));
+            } finally {
+                thawed.complete(null);
+            }
+        }
+
+        assertThat(hung.has(block)).isTrue();
+        assertThat(hung.path(block)).exists();
     }
 
     private Spool open(Path folder) throws IOException {
