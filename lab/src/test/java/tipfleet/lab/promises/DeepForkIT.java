@@ -39,6 +39,7 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.parity.ProtectedBlocks;
+import tipfleet.testing.KnownIssue;
 
 /** Forks below the final height, which a fleet follows by rewinding. */
 @Tag("long")
@@ -158,14 +159,9 @@ class DeepForkIT {
 
     @Test
     void aReturnToTheMiddleOfABranchOrToAnEarlierRewindsTipHasTheMarksThatWerePublished() throws Exception {
-        start("--replicas", 1, "--coordinators", 1);
-        Block shared = begin(3);
-        fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == 2);
+        Block shared = beginAtLevelTwo();
         Block safe = fleet.publishBranch(ledger, shared, 4);
-        Block middle = ledger.after(safe);
-        fleet.offer("?wait=tip&safe=" + safe.height(), middle);
-        Block left = ledger.after(fleet.publishBranch(ledger, middle, 20));
-        fleet.offer("?wait=tip&safe=" + left.parent().height(), left);
+        Block left = markChildOf(fleet.publishBranch(ledger, markChildOf(safe), 20));
         publish(shared, grow(shared, 27));
 
         Block sibling = ledger.after(left.ancestor(3));
@@ -176,6 +172,64 @@ class DeepForkIT {
         returnByRewind(left);
         assertThat(fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash"))
                 .isEqualTo(left.parent().hash());
+    }
+
+    @Test
+    void aBranchThatARewindLeftKeepsItsMarksHoweverOftenTheyHaveChangedSince() throws Exception {
+        Block shared = beginAtLevelTwo();
+        Block marked = markChildOf(fleet.publishBranch(ledger, shared, 4));
+        fleet.publishBranch(ledger, marked, 20);
+        Block taken = grow(shared, 27);
+        publish(shared, taken);
+        finalizeMany(taken);
+
+        rewindPastFinalized(shared, ledger.after(marked));
+
+        assertThat(safeBlock()).isEqualTo(marked.parent().hash());
+    }
+
+    @Test
+    void soDoesOneThatWasLeftManyChangesLater() throws Exception {
+        Block shared = beginAtLevelTwo();
+        Block marked = markChildOf(fleet.publishBranch(ledger, shared, 4));
+        finalizeMany(marked);
+        Block rival = ledger.after(shared);
+        rewindPastFinalized(shared, rival);
+
+        returnByRewind(ledger.after(marked));
+
+        String safe = safeBlock();
+        KnownIssue.shows(() -> assertThat(safe).isEqualTo(marked.parent().hash()));
+    }
+
+    private Block beginAtLevelTwo() throws IOException {
+        start("--replicas", 1, "--coordinators", 1);
+        Block shared = begin(3);
+        fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == 2);
+        return shared;
+    }
+
+    private Block markChildOf(Block safe) {
+        Block child = ledger.after(safe);
+        fleet.offer("?wait=tip&safe=" + safe.height(), child);
+        return child;
+    }
+
+    private void finalizeMany(Block from) {
+        Block end = grow(from, 66);
+        for (Block block : above(from, end)) {
+            fleet.offer("?safe=" + block.height() + "&finalized=" + block.height(), block);
+        }
+        fleet.publishAndAwaitTip(end);
+    }
+
+    private String safeBlock() {
+        return fleet.query("replica-0", "/v1/blocks/safe").at("/data/hash");
+    }
+
+    private void rewindPastFinalized(Block base, Block end) throws Exception {
+        assertThat(fleet.run("rewind", "--to", base.hash(), "--past-finalized").status()).isZero();
+        returnByRewind(end);
     }
 
     private void returnByRewind(Block end) {

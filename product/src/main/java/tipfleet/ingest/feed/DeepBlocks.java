@@ -18,12 +18,15 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.ServedMarks;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ArchivedRewinds;
+import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -48,6 +51,7 @@ final class DeepBlocks {
 
     private final Hash head;
     private final ArchivedBlocks archive;
+    private final LeftMarks leftMarks;
     private final OldBlocks oldBlocks;
     private final Spool spool;
     private final RewindCopies copies;
@@ -59,11 +63,12 @@ final class DeepBlocks {
     private final Set<BlockInfo> sound = ConcurrentHashMap.newKeySet();
     private final Set<BlockInfo> withParity = ConcurrentHashMap.newKeySet();
     private final Set<Hash> neverServed = ConcurrentHashMap.newKeySet();
+    private final Map<Hash, OldBlocks.Stored> settled = new ConcurrentHashMap<>();
     private final SoughtBlocks sought = new SoughtBlocks();
 
     DeepBlocks(
             Hash head,
-            ArchivedBlocks archive,
+            ObjectStore archive,
             OldBlocks oldBlocks,
             Spool spool,
             RewindCopies copies,
@@ -71,7 +76,8 @@ final class DeepBlocks {
         this.copies = copies;
         this.mender = mender;
         this.head = head;
-        this.archive = archive;
+        this.archive = new ArchivedBlocks(archive);
+        leftMarks = new LeftMarks(new ArchivedRewinds(archive));
         this.oldBlocks = oldBlocks;
         this.spool = spool;
     }
@@ -84,7 +90,7 @@ final class DeepBlocks {
     void store(List<EncodedBlock> line, Function<BlockInfo, StagedMark> given)
             throws IOException, InterruptedException {
         if (unserved.size() > MAX_BRANCH) {
-            Stream.of(unserved, stored, marks, bases).forEach(Map::clear);
+            Stream.of(unserved, stored, marks, bases, settled).forEach(Map::clear);
             neverServed.clear();
         }
         List<EncodedBlock> fresh = line.stream()
@@ -188,12 +194,14 @@ final class DeepBlocks {
 
     /** The marks that each block was first accepted with. If the last has none, it gets those given. */
     List<Finality> marksOf(List<BlockInfo> line, Finality given, Chain chain) throws IOException {
+        boolean allNew = line.stream().map(BlockInfo::hash).allMatch(hash -> stored.containsKey(hash) || neverServed.contains(hash));
+        ServedMarks changes = allNew ? chain.servedMarks() : leftMarks.addedTo(chain.servedMarks());
         return Parallel.map(line, READS_AT_ONCE, block -> {
             if (chain.findStaged(block.hash()) != null || chain.find(block.hash()) != null) {
                 return chain.finalityOf(block.hash());
             }
             Finality asTip = chain.marksOfLeftTip(block.hash());
-            Finality served = asTip == null ? chain.servedMarks().of(block) : asTip;
+            Finality served = asTip == null ? changes.of(block) : asTip;
             if (served != null) {
                 return served;
             }
@@ -277,9 +285,15 @@ final class DeepBlocks {
                 return OldBlocks.Stored.of(entry.block(), entry.abandoned());
             }
         }
-        return stored.containsKey(hash) || neverServed.contains(hash)
-                ? null
-                : oldBlocks.lookUp(hash, chain).await().orElse(null);
+        if (!stored.containsKey(hash) && !neverServed.contains(hash) && !settled.containsKey(hash)) {
+            // Only a move of the head changes its fate, and each post with one mark traces its whole branch.
+            OldBlocks.Stored found = oldBlocks.lookUp(hash, chain).await().orElse(null);
+            if (found != null) {
+                settled.put(hash, found);
+            }
+            return found;
+        }
+        return settled.get(hash);
     }
 
     /** Another feed may have stored it. If it was stored with two contents, only posting it again can say which is meant. */

@@ -25,7 +25,6 @@ import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StagedMark;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -223,7 +222,7 @@ final class Rewinds implements AutoCloseable {
     private synchronized DeepBlocks blocksFor(Chain chain) {
         if (blocks == null || !chain.isHead(blocks.head())) {
             blocks = new DeepBlocks(
-                    chain.headBranch().getLast().hash(), new ArchivedBlocks(archive), oldBlocks, spool, copies, mender);
+                    chain.headBranch().getLast().hash(), archive, oldBlocks, spool, copies, mender);
             checks.cancelAll();
         }
         return blocks;

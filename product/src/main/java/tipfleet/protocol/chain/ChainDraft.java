@@ -162,7 +162,7 @@ public final class ChainDraft {
         Rewound.LeftTip left = level < FeatureLevel.TWO
                 ? null
                 : new Rewound.LeftTip(tip.block().hash(), tip.finality());
-        servedMarks = servedMarks.leaving(tip.block().hash(), before.rewinds());
+        servedMarks = servedMarks.leaving(tip.block().hash(), frozen.plan(), before.rewinds());
         settledCount = kept.count();
         logHash = kept.hash();
         recentSettled = new ArrayList<>(kept.recent());
