@@ -90,3 +90,8 @@
 - [An archive that failed now and then kept a rewind's check from ending](flaky-archive-restarts-check.md)
 - [The tip stood though a block had two copies](second-copy-out-of-reach.md)
 - [A late report of a fork could undo the word that the ledger was found](late-fork-report-warns.md)
+- [A return to a branch that was left long ago lowered the marks](return-finds-marks-forgotten.md)
+- [A repeat splits a burst if the leader has not heard of a refusal](unheard-refusal-splits-burst.md)
+- [A restart of the next leader delays the warning of a fork](restart-delays-fork-warning.md)
+- [A deletion on a hung disk stopped a feed's heartbeats](hung-deletion-stops-heartbeats.md)
+- [Each deep post with one mark looked up the settled blocks below it again](marked-deep-posts-repeat-look-ups.md)

@@ -6,4 +6,4 @@ Found by reading the feed's look-ups, and shown by a unit test. If no replica an
 
 **Fix.** On a fleet with such a past the index rules nothing out, so a replica or the archive must answer. Indexing the past too would spare that wait while the archive is away, and is not built.
 
-**Test.** `SettledHashesTest.noHashIsRuledOutOnceAPastHasBeenImported`.
+**Test.** `SettledHashesTest.noHashIsRuledOutOnceAPastHasBeenImported`. The wait is an expected failure in `FeedNodeTest.aFeedTakesANewBlockAboveAnImportedPastThoughTheArchiveIsAwayAndNoReplicaVouches`.

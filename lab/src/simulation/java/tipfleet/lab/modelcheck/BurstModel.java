@@ -31,7 +31,10 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         EARLIER_BLOCKS_202_COUNTS,
         FEEDS_TELL_OF_A_REFUSAL_ONLY_ONCE,
         /** No rule allows this too, unless it has {@link #EARLIER_TROUBLE_HOLDS}. */
-        PUBLISHER_WAITS_AT_A_LOST_FEED
+        PUBLISHER_WAITS_AT_A_LOST_FEED,
+        /** Nor this, unless it has the next. */
+        PUBLISHER_REPEATS_AFTER_ANY_REFUSAL,
+        NO_REPEAT_ENDS_TROUBLE
     }
 
     /** @param publisher {@link #NOBODY} once it has been given up */
@@ -84,7 +87,7 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
                 if (isDue(publisher) && ((away & feed) == 0 || (logged & feed) != 0)) {
                     next.accept(publisher + " posts at " + feed, after(model -> model.begin(publisher, feed)));
                 }
-                if (isDue(publisher) && accepted[publisher] > 0 && refusedAt[publisher] != 0 && (away & feed) == 0) {
+                if (mayRepeat(publisher) && (away & feed) == 0) {
                     next.accept(publisher + " repeats at " + feed, after(model -> model.repeat(publisher, feed)));
                 }
             }
@@ -160,7 +163,18 @@ final class BurstModel implements StateExplorer.State<BurstModel> {
         refusedAt[publisher] = 0;
     }
 
+    private boolean mayRepeat(int publisher) {
+        boolean freely = flaw == Flaw.PUBLISHER_REPEATS_AFTER_ANY_REFUSAL || flaw == Flaw.NO_REPEAT_ENDS_TROUBLE;
+        return accepted[publisher] > 0
+                && (accepted[publisher] == BLOCKS ? freely : isDue(publisher) && (freely || refusedAt[publisher] != 0));
+    }
+
     private void repeat(int publisher, int feed) {
+        if (flaw == Flaw.NO_REPEAT_ENDS_TROUBLE) {
+            boolean held = accepted[publisher] == BLOCKS && (troubled & away) != 0;
+            broken = held ? "a dead feed holds a whole branch, whatever is repeated" : broken;
+            return;
+        }
         Post post = new Post(publisher, accepted[publisher], feed, true, false);
         open.add(post);
         answer(post);

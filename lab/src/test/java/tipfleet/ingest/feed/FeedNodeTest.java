@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,7 @@ import tipfleet.lab.fleet.FreePorts;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Verdict;
@@ -726,6 +728,23 @@ class FeedNodeTest {
     }
 
     @Test
+    void aFeedTakesANewBlockAboveAnImportedPastThoughTheArchiveIsAwayAndNoReplicaVouches() throws Exception {
+        Block head = serve(3).getLast();
+        bucket.setAway(true);
+        coordinator.replicaKnowsHistory = false;
+        client.publish(blocks.child(head, 1));
+        coordinator.importPast(new ImportedPast(0, first.height(), 0));
+        feed.close();
+        startFeed("feed");
+
+        Throwable refusal = catchThrowable(() -> client.publish(blocks.child(head, 1)));
+
+        assertThat(refusal)
+                .satisfiesAnyOf(e -> assertThat(e).isNull(), e -> assertThat(e).hasMessageContaining("replicas_away"));
+        KnownIssue.shows(() -> assertThat(refusal).isNull());
+    }
+
+    @Test
     void aBlockThatAChoiceHasSettledIsNotCalledTheTipBeforeThatIsServed() throws Exception {
         List<Block> branch = line(first, FakeCoordinator.MAX_AHEAD - 1);
         client.publishBranch(branch, PostTerms.HEAD);
@@ -1108,6 +1127,39 @@ class FeedNodeTest {
         assertThat(coordinator.chain().successors())
                 .extracting(Registered::hash)
                 .containsExactly(first.hash(), branch.getLast().hash());
+    }
+
+    @Test
+    void aSharedRequestWhoseLastBlockIsRefusedCanBeRetriedOneBlockAtATime() throws Exception {
+        coordinator.raiseLevel();
+        Block head = serve(3).getLast();
+        List<Block> branch = line(first, 5);
+        Finality impossible = new Finality(null, branch.getLast().height());
+        client.publish(branch.getFirst(), PostTerms.PLAIN.with(new Finality(first.height(), null)));
+        assertRefused(() -> client.publishBranch(branch, PostTerms.PLAIN.with(impossible)), 400, "finalized");
+        assertThat(client.ledger().staged()).hasSize(4);
+
+        for (Block block : branch) {
+            client.publish(block, PostTerms.PLAIN);
+            assertThat(client.ledger().head()).isEqualTo((block.height() > head.height() ? block : head).header());
+        }
+    }
+
+    @Test
+    void theSettledBlocksBelowADeepBranchAreNotLookedUpAgainForEachPostWithAMark() throws Exception {
+        List<Block> served = serve(80);
+        new LogPages(archive, Chain.EMPTY).write(coordinator.settled());
+        PostTerms staged = PostTerms.STAGED.onlyAfter(served.getLast().hash());
+        Block base = served.get(3);
+        List<Integer> lookUps = new ArrayList<>();
+
+        for (Block block : line(base, 10)) {
+            client.publishJson(
+                    json(block), new PostQuery(staged.with(new Finality(block.height(), null)), false, true));
+            lookUps.add(Collections.frequency(coordinator.lookUps, base.hash()));
+        }
+
+        assertThat(lookUps.getLast()).isPositive().isEqualTo(lookUps.get(1));
     }
 
     @Test

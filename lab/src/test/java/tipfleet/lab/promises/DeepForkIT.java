@@ -228,7 +228,8 @@ class DeepForkIT {
     }
 
     private void rewindPastFinalized(Block base, Block end) throws Exception {
-        assertThat(fleet.run("rewind", "--to", base.hash(), "--past-finalized").status()).isZero();
+        assertThat(fleet.run("rewind", "--to", base.hash(), "--past-finalized").status())
+                .isZero();
         returnByRewind(end);
     }
 

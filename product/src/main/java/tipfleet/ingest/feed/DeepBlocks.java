@@ -194,7 +194,9 @@ final class DeepBlocks {
 
     /** The marks that each block was first accepted with. If the last has none, it gets those given. */
     List<Finality> marksOf(List<BlockInfo> line, Finality given, Chain chain) throws IOException {
-        boolean allNew = line.stream().map(BlockInfo::hash).allMatch(hash -> stored.containsKey(hash) || neverServed.contains(hash));
+        boolean allNew = line.stream()
+                .map(BlockInfo::hash)
+                .allMatch(hash -> stored.containsKey(hash) || neverServed.contains(hash));
         ServedMarks changes = allNew ? chain.servedMarks() : leftMarks.addedTo(chain.servedMarks());
         return Parallel.map(line, READS_AT_ONCE, block -> {
             if (chain.findStaged(block.hash()) != null || chain.find(block.hash()) != null) {

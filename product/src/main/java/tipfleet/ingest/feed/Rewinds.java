@@ -221,8 +221,7 @@ final class Rewinds implements AutoCloseable {
 
     private synchronized DeepBlocks blocksFor(Chain chain) {
         if (blocks == null || !chain.isHead(blocks.head())) {
-            blocks = new DeepBlocks(
-                    chain.headBranch().getLast().hash(), archive, oldBlocks, spool, copies, mender);
+            blocks = new DeepBlocks(chain.headBranch().getLast().hash(), archive, oldBlocks, spool, copies, mender);
             checks.cancelAll();
         }
         return blocks;

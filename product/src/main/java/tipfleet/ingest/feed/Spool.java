@@ -278,7 +278,8 @@ final class Spool {
         synchronized (names) {
             nameOldFiles(Stream.concat(unsettled.stream(), served.stream()));
             unsettled.stream()
-                    .filter(block -> !served.contains(block) && isIdleAndUnserved(block) && Files.notExists(path(block)))
+                    .filter(block ->
+                            !served.contains(block) && isIdleAndUnserved(block) && Files.notExists(path(block)))
                     .forEach(this::lost);
         }
         List<Due> due = sortOut(chain, unsettled, served);

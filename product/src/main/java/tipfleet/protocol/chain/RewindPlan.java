@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param marks those that each new block was posted with; none below feature level 2
  * @param leftMarks the changes of marks among the abandoned blocks, which the chain will forget
  */
-public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch, List<Finality> marks, List<ServedMarks.Change> leftMarks) {
+public record RewindPlan(
+        List<BlockInfo> abandoned, List<BlockInfo> branch, List<Finality> marks, List<ServedMarks.Change> leftMarks) {
     /** About 25 KB in the coordinator's log. */
     private static final int ABANDONED_AT_ONCE = 128;
 
@@ -31,7 +32,8 @@ public record RewindPlan(List<BlockInfo> abandoned, List<BlockInfo> branch, List
                 .filter(entry -> entry.served() && !kept.contains(entry))
                 .forEach(entry -> abandoned.add(entry.block()));
         branch.forEach(abandoned::remove);
-        return new RewindPlan(List.copyOf(abandoned), branch, List.of(), chain.servedMarks().among(abandoned));
+        return new RewindPlan(
+                List.copyOf(abandoned), branch, List.of(), chain.servedMarks().among(abandoned));
     }
 
     public RewindPlan withMarks(List<Finality> given) {

@@ -91,6 +91,8 @@ public record ServedMarks(List<Change> changes, List<Hash> revived, List<Hash> p
                         .filter(block ->
                                 !block.equals(tip) && earlier.stream().anyMatch(rewind -> rewind.hasLeft(block)))
                         .toList(),
-                changes.isEmpty() ? plans : Stream.concat(plans.stream(), Stream.of(plan)).toList());
+                changes.isEmpty()
+                        ? plans
+                        : Stream.concat(plans.stream(), Stream.of(plan)).toList());
     }
 }

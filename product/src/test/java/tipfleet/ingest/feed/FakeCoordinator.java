@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
@@ -44,6 +46,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
 
     final Seats seats;
     final AtomicInteger alarms = new AtomicInteger();
+    final List<Hash> lookUps = new CopyOnWriteArrayList<>();
     volatile boolean replicaKnowsHistory = true;
     volatile int maxAhead = MAX_AHEAD;
     volatile long stagingRoom = Long.MAX_VALUE;
@@ -91,6 +94,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
 
     synchronized void raiseLevel() {
         apply(new ChainEvent.LevelRaised(FeatureLevel.TWO));
+    }
+
+    synchronized void importPast(ImportedPast past) {
+        apply(new ChainEvent.PastImported(past));
     }
 
     /** Only chooses the tip, until {@link #startTip}. */
@@ -198,6 +205,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     }
 
     private synchronized OldBlocks.Stored stored(Hash hash) {
+        lookUps.add(hash);
         if (!replicaKnowsHistory) {
             throw new ApiException(503, "catching_up", "this replica lacks some history");
         }

@@ -194,7 +194,8 @@ class SpoolTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDeletionThatHangsHoldsUpNoHeartbeatAndTakesNoFileThatIsPostedMeanwhile(boolean swept, @TempDir Path folder) throws Exception {
+    void aDeletionThatHangsHoldsUpNoHeartbeatAndTakesNoFileThatIsPostedMeanwhile(boolean swept, @TempDir Path folder)
+            throws Exception {
         CompletableFuture<Void> begun = new CompletableFuture<>();
         CompletableFuture<Void> thawed = new CompletableFuture<>();
         Spool hung = new Spool(folder, () -> nowNanos, file -> {
@@ -212,11 +213,14 @@ class SpoolTest {
             });
             try {
                 assertThat(begun).succeedsWithin(Duration.ofSeconds(20));
-                assertThat(threads.submit(hung::unserved)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(List.of());
+                assertThat(threads.submit(hung::unserved))
+                        .succeedsWithin(Duration.ofSeconds(5))
+                        .isEqualTo(List.of());
                 assertThat(threads.submit(() -> {
-                    put(hung);
-                    return true;
-                })).failsWithin(Duration.ofMillis(200));
+                            put(hung);
+                            return true;
+                        }))
+                        .failsWithin(Duration.ofMillis(200));
             } finally {
                 thawed.complete(null);
             }

@@ -48,6 +48,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.RosterUpdate;
 import tipfleet.protocol.roster.Site;
+import tipfleet.testing.KnownIssue;
 
 /** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
 class CoordinatorTest implements Effects {
@@ -643,6 +644,25 @@ class CoordinatorTest implements Effects {
         endsAfter(sentAgain ? 1_500 * MILLISECOND : 3 * SECOND, last, feed);
     }
 
+    /** The leader hears the same as in {@link #anotherFeedThatDiesInABurstHoldsItUntilARepeat}, where the fork is whole. */
+    @Test
+    void norDoesOneAnswerTheRefusalOfAFeedThatIsCutOff() {
+        Inbox<ToFeed> cutOff = otherFeed();
+        serveNext();
+        BlockInfo half = rivalOfTheTip();
+        serveNext();
+        postPlainly(half);
+        fromFeed(cutOff, IDLE);
+        // That feed refuses the next block meanwhile.
+        beat(2 * SECOND, IDLE, feed);
+        assertThat(chain().head().block()).isEqualTo(head);
+
+        postPlainly(half);
+        beat(2 * SECOND, IDLE, feed);
+
+        KnownIssue.shows(() -> assertThat(chain().head().block()).isEqualTo(head));
+    }
+
     @Test
     void aFeedOfTheLastReleaseIsNotToldThatAProvisionalBlockIsMissing() {
         Inbox<ToFeed> old = otherFeed();
@@ -806,6 +826,29 @@ class CoordinatorTest implements Effects {
         pass(200 * MILLISECOND, first, second);
         assertThat(coordinator.status(now).forkOverdue()).isFalse();
         assertThat(first.lastGrant().forkTooDeep()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextLeaderGoesOnCountingThoseSeconds(boolean hasRestarted) {
+        fromFeed(feed, offerOf(rivalOfTheTip(), 0));
+        pass(20 * SECOND, first, second);
+        if (hasRestarted) {
+            coordinator.restore(ReplicatedState.Snapshot.EMPTY, now);
+            log.forEach(command -> coordinator.committed(command, now));
+        }
+        coordinator.elected(++term);
+        settle();
+
+        pass(11 * SECOND);
+        boolean inTime = coordinator.status(now).forkOverdue();
+        pass(20 * SECOND);
+
+        assertThat(coordinator.status(now).forkOverdue()).isTrue();
+        if (hasRestarted) {
+            KnownIssue.shows(() -> assertThat(inTime).isTrue());
+        }
+        assertThat(inTime).isTrue();
     }
 
     @Test
