@@ -54,9 +54,13 @@ public record BlockLocator(List<BlockName> newestFirst) {
             return abandoned.getLast().height() == 0 && BlockLocator.parent(abandoned.getLast(), at) != null;
         }
 
-        /** Whether an operator's rewind has given up one of them although it was finalized. */
-        public boolean undoesFinalized(Admitted at) {
-            return at.chain().get().rewinds().stream().anyMatch(rewind -> undoesFinalized(rewind, at));
+        /**
+         * Whether an operator's rewind has given up one of them although it was finalized.
+         *
+         * @param last the client's newest block, which is above these once a deep fork has taken several turns
+         */
+        public boolean undoesFinalized(BlockName last, Admitted at) {
+            return at.chain().get().rewinds().stream().anyMatch(rewind -> undoesFinalized(rewind, last, at));
         }
 
         /**
@@ -68,8 +72,9 @@ public record BlockLocator(List<BlockName> newestFirst) {
          * </pre>
          *
          * A plain fork at such a height looks the same once the chain has forgotten it. Stopping its client is the safe mistake.
+         * Nor does a plain fork excuse a client whose branch goes on above what it took: the rest gave those blocks their mark.
          */
-        private boolean undoesFinalized(Rewound rewind, Admitted at) {
+        private boolean undoesFinalized(Rewound rewind, BlockName last, Admitted at) {
             Long finalized = rewind.passedFinalized();
             if (finalized == null) {
                 return false;
@@ -79,7 +84,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
             return abandoned.contains(first)
                     || (abandoned.stream()
                                     .filter(block -> first.height() < block.height() && block.height() <= finalized)
-                                    .anyMatch(block -> !wasLeftByPlainFork(block, chain))
+                                    .anyMatch(block -> !wasLeftByPlainFork(block, chain) || !wasLeftByPlainFork(last, chain))
                             && first.isOnChain(at.snapshot()));
         }
 

@@ -101,7 +101,7 @@ final class SubscriptionTurn {
                             ? locator
                             : sendFrom(locator.last().height() + 1));
         }
-        if (fork.undoesFinalized(at)) {
+        if (fork.undoesFinalized(locator.last(), at)) {
             return new Reply(Status.CONFLICT.code, true, new byte[0]);
         }
         BlockName parent = fork.parent();

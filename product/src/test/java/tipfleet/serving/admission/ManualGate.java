@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.BlockInfo;
@@ -97,11 +98,13 @@ public final class ManualGate implements TipGate {
         known = Mappers.JSON.treeToValue(chain, Chain.class);
     }
 
-    /** After {@link #rewoundPast}: the chain remembers that a plain fork has abandoned that block. */
-    public void abandonedByFork(Block block) {
+    /** After {@link #rewoundPast}: the chain remembers that a plain fork has abandoned those blocks. */
+    public void abandonedByFork(Block... blocks) {
         ObjectNode chain = Mappers.JSON.valueToTree(known);
-        Settled entry = new Settled(1, new BlockInfo(block.header(), 0, block.hash()), true);
-        chain.put("settledCount", 2).set("recentSettled", Mappers.JSON.valueToTree(List.of(entry)));
+        List<Settled> entries = IntStream.range(0, blocks.length)
+                .mapToObj(i -> new Settled(i + 1, new BlockInfo(blocks[i].header(), 0, blocks[i].hash()), true))
+                .toList();
+        chain.put("settledCount", blocks.length + 1).set("recentSettled", Mappers.JSON.valueToTree(entries));
         known = Mappers.JSON.treeToValue(chain, Chain.class);
     }
 

@@ -8,6 +8,7 @@ import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.B9;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -151,6 +152,22 @@ class StreamTest {
         Block rival = Sample.block(30, 2, kept.getLast().hash(), 0, 0);
         moveTo(Stream.concat(kept.stream(), Stream.of(rival)).toArray(Block[]::new));
         BlockName left = BlockName.of(old[kept.size() + clientsHeight - 30].header());
+
+        assertThat(openAt("/v1/stream?blocks=all&after=" + left).event()).containsEntry("event", event);
+    }
+
+    /** Block 28 was finalized. The ledger returns as far as block 30, and a plain fork takes all from 25 on. A client at 60 is two turns away. */
+    @ParameterizedTest
+    @CsvSource({"30,fork", "31,lost", "60,lost"})
+    void norDoesOneThatTakesThemAll(int clientsHeight, String event) throws IOException {
+        Block[] old = Sample.longChain(1, 100);
+        replica.gate.moveTo(old);
+        replica.gate.rewoundPast(old[2], 28);
+        List<Block> kept = Stream.of(old).filter(block -> block.height() < 25).toList();
+        replica.gate.abandonedByFork(Arrays.copyOfRange(old, kept.size(), kept.size() + 6));
+        Block rival = Sample.block(25, 2, kept.getLast().hash(), 0, 0);
+        moveTo(Stream.concat(kept.stream(), Stream.of(rival)).toArray(Block[]::new));
+        BlockName left = BlockName.of(old[kept.size() + clientsHeight - 25].header());
 
         assertThat(openAt("/v1/stream?blocks=all&after=" + left).event()).containsEntry("event", event);
     }
