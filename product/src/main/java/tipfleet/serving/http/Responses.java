@@ -45,7 +45,7 @@ final class Responses {
     private static final byte[] UNNAMED = lines(JSON, NO_STORE, ANY_ORIGIN);
     private static final byte[] REFUSED = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, "Retry-After: 1");
     private static final byte[] LOST = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, "Retry-After: 1", LEDGER_LOST);
-    private static final byte[] RPC_LOST = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, LEDGER_LOST);
+    private static final byte[] UNNAMED_LOST = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, LEDGER_LOST);
     private static final byte[] METRICS = lines("Content-Type: " + Metrics.CONTENT_TYPE, NO_STORE);
 
     /** X-Accel-Buffering stops nginx holding events back. */
@@ -71,7 +71,8 @@ final class Responses {
         Status status = answer.status();
         byte[] headers;
         if (tip == null) {
-            headers = UNNAMED;
+            // It may still hold the replicas' answers, beside those of an upstream node.
+            headers = ledgerLost.getAsBoolean() ? UNNAMED_LOST : UNNAMED;
         } else if (status != Status.OK || to.request.route() instanceof Route.Rpc) {
             headers = headersOf(tip).untagged;
         } else {
@@ -96,7 +97,7 @@ final class Responses {
             case Route.Ungated _ -> null;
         };
         if (dialect != null) {
-            write(out, to, Status.TOO_MANY_REQUESTS, lost ? RPC_LOST : UNNAMED, dialect);
+            write(out, to, Status.TOO_MANY_REQUESTS, lost ? UNNAMED_LOST : UNNAMED, dialect);
         } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
             openHead(out, to, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false);
             streamEnd(out, refused);

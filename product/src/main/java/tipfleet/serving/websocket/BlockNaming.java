@@ -20,13 +20,21 @@ import tipfleet.storage.ethereum.JsonSpan;
 final class BlockNaming {
     private static final String NO_BLOCK = "none";
 
-    /** The tip that a message comes from, and whether an HTTP response would have {@code Ledger-Lost}. */
-    record Source(TipName tip, boolean lost) {
+    /** The tip that a message comes from, if it names one, and whether an HTTP response would have {@code Ledger-Lost}. */
+    record Source(@Nullable TipName tip, boolean lost) {
+        /** Null if there is nothing to say. */
+        static @Nullable Source of(@Nullable TipName tip, boolean lost) {
+            return tip == null && !lost ? null : new Source(tip, lost);
+        }
+
         private String text() {
-            return tip.block() + ":" + tip.epoch() + (lost ? ":lost" : "");
+            return (tip == null ? NO_BLOCK : tip.block() + ":" + tip.epoch()) + (lost ? ":lost" : "");
         }
 
         private String member() {
+            if (tip == null) {
+                return ",\"ledger\":{\"lost\":" + lost + "}";
+            }
             return ",\"ledger\":{\"height\":%s,\"hash\":\"%s\",\"epoch\":%s,\"lost\":%s}"
                     .formatted(tip.block().height(), tip.block().hash(), tip.epoch(), lost);
         }

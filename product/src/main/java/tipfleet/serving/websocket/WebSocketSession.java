@@ -401,11 +401,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 if (endsAsLost() && (tip != null || !backend.maySend(call.body().array()))) {
                     refused(Refusals.LEDGER_LOST);
                 } else if (!closing) {
-                    onAnswer.accept(
-                            tip == null
-                                    ? null
-                                    : new Source(tip, backend.ledger().warns()),
-                            answer);
+                    onAnswer.accept(Source.of(tip, backend.ledger().warns()), answer);
                 }
             }
 

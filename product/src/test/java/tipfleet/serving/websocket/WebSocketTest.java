@@ -238,7 +238,9 @@ class WebSocketTest {
 
             assertThat(call("eth_blockNumber", "").at("/ledger/lost").booleanValue(false))
                     .isTrue();
-            assertThat(names).containsExactly("9:" + A9.hash() + ":1:lost");
+            socket.sendText("{", true);
+            assertThat(next().get("ledger")).as("a reply that names no block").hasToString("{\"lost\":true}");
+            assertThat(names).containsExactly("9:" + A9.hash() + ":1:lost", "none:lost");
 
             assertThat(call("eth_subscribe", "'newHeads'").has("error")).isTrue();
             assertThat(closed.get(30, TimeUnit.SECONDS)).isEqualTo(1011);
