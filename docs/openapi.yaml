@@ -328,6 +328,9 @@ paths:
         '200': {$ref: '#/components/responses/TokenBalances'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '409':
+          description: The upstream node is anvil, and may have been edited since the tip. Mine a block. It names no block.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/stream:

@@ -104,3 +104,8 @@
 - [Streams ended because the client whose turn they shared was greedy](shared-turn-waits-behind-greedy-client.md)
 - [HAProxy hid a lost ledger, and nginx refused Etherscan's requests in the wrong form](balancers-hide-refusals.md)
 - [The example of the deposit recipe left out two of its steps](deposit-example-skips-steps.md)
+- [A plain fork that took all of a client's finalized blocks hid their rewind](fork-takes-all-finalized-blocks.md)
+- [A long list of old history was refused at every try, with an archive 100 ms away](long-list-reads-run-in-turn.md)
+- [A batch with a passed call gave a dead branch's receipt with no warning](unnamed-answer-hides-lost-ledger.md)
+- [On anvil, one call gave three results in one block's name](anvil-call-sees-another-header.md)
+- [After an edit on anvil, token balances were refused as retryable](anvil-edit-refuses-token-balances.md)

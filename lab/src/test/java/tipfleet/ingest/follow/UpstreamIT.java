@@ -158,6 +158,32 @@ class UpstreamIT {
     }
 
     @Test
+    void norOnceItRunsCallsWithAnotherCoinbase() throws Exception {
+        anvil.call("anvil_setCoinbase", new Address(0, 0, 0xc0).toString());
+
+        assertThat(post(call(READER, "'latest'")).block()).isEmpty();
+
+        pay();
+        answers.awaitTip();
+        assertThat(post(call(READER, "'latest'")).block()).isPresent();
+    }
+
+    @Test
+    void tokenBalancesAfterAnEditAskForABlockAndNotForARetry() throws Exception {
+        HttpRequest balances = HttpRequest.newBuilder(rpc.resolve("/v1/accounts/" + PAYEE + "/balances?asset=" + READER))
+                .build();
+        anvil.call("anvil_setBalance", new Address(0, 0, 0xed18).toString(), "0x1");
+
+        HttpResponse<String> edited = http.send(balances, BodyHandlers.ofString());
+
+        assertThat(edited.statusCode()).isEqualTo(409);
+        assertThat(edited.body()).contains("upstream_edited", "mine a block").doesNotContain("retry");
+        pay();
+        answers.awaitTip();
+        assertThat(http.send(balances, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void aCallThatFailsNamesItsBlockButAMalformedOneDoesNot() throws Exception {
         Response reverted = post(call(REVERTER, "'latest'"));
         Response failed = post(call(REVERTER, "'latest'").replace("'to':'" + REVERTER + "'", "'data':'0xfe'"));

@@ -1,5 +1,6 @@
 package tipfleet.serving.upstream;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import tipfleet.protocol.ledger.Address;
@@ -16,11 +17,16 @@ import tools.jackson.databind.JsonNode;
  * Checks that anvil answered a pinned call from the block that it named. It answers for its head from its live state,
  * which mining turns into the next block's a moment before the head moves, and which {@code anvil_setBalance} and its
  * like edit. A proof begins with the root of the state that it was read from. So if a proof that is taken after the
- * call has the header's root, and the head has still not moved, the call saw that state too.
+ * call has the header's root, and the head has still not moved, the call saw that state too. The same goes for what a call
+ * sees of its block, which {@code anvil_setCoinbase} and {@code evm_revert} change.
  */
 final class AnvilCalls {
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long LAST_PAUSE_MILLIS = 80;
+
+    /** The opcodes that give a header's fields. */
+    private static final Map<String, String> OPCODES =
+            Map.of("miner", "41", "timestamp", "42", "gasLimit", "45", "baseFeePerGas", "48");
 
     /** Gives a call's result, or throws {@link RefusalException}. */
     interface Results {
@@ -63,9 +69,28 @@ final class AnvilCalls {
                 RpcCall.of("eth_getProof", new Address(0, 0, 0).toString(), List.of(), Map.of("blockHash", hash)));
         String root =
                 Hex.format(Keccak.hash(Hex.parse(proof.at("/accountProof/0").stringValue("0x"))));
-        return root.equals(node.of(RpcCall.of("eth_getBlockByHash", hash, false))
-                .path("stateRoot")
-                .stringValue(""));
+        JsonNode header = node.of(RpcCall.of("eth_getBlockByHash", hash, false));
+        return root.equals(header.path("stateRoot").stringValue("")) && callsSee(header);
+    }
+
+    /** Runs a constructor that returns those fields, a word each. */
+    private boolean callsSee(JsonNode header) throws InterruptedException {
+        List<String> fields =
+                OPCODES.keySet().stream().filter(header::hasNonNull).sorted().toList();
+        if (fields.isEmpty()) {
+            return true;
+        }
+        StringBuilder code = new StringBuilder("0x");
+        StringBuilder words = new StringBuilder("0x");
+        for (String field : fields) {
+            // Each MSTORE is at MSIZE, so it appends.
+            code.append(OPCODES.get(field)).append("5952");
+            words.append("%064x".formatted(new BigInteger(header.path(field).stringValue().substring(2), 16)));
+        }
+        Map<String, String> call = Map.of("data", code + "596000f3", "gas", "0x30000");
+        return node.of(RpcCall.of("eth_call", call, Map.of("blockHash", block.hash().toString())))
+                .stringValue("")
+                .contentEquals(words);
     }
 
     private long headHeight() throws InterruptedException {
