@@ -44,4 +44,9 @@ No replica logged a warning. Apart from the counts, only statuses and the length
 A third ledger had 200 more of the account's transactions in each small block, so that it filled a period. Four replicas with disks of 900 MB shared the same cores. The count of 13,484,800 was right, and each replica had sent over 100 searches to other owners.
 The bases of histories, states, headers and hashes were in the archive within 3 minutes, with no warning. That of `EVENTS` was not yet there when the run had to end, after 6 minutes. The 80 queries were not asked of this fleet.
 
-**Not shown:** the end of a fold of `EVENTS`, lists from a base or through owners, a backfill of `EVENTS` or `ASSETS`, and a slow archive.
+That ledger was then run again, with the fleet on two cores that builds shared. The fold of `EVENTS` ended 8 minutes after the last post, with no warning from a replica. It had been waiting for its input:
+the merge of its period, which follows that of `ASSETS`, was half done after 6 minutes. The count was right, and another client's 2,296 balances were all answered, the longest in 0.73 s.
+The 80 queries were then asked of those four replicas. Each was answered or told what to ask instead at its first try. Pages of 1,000 took up to 0.6 s, and Etherscan's lists of 10,000 up to 2.3 s.
+The NFT transfers of the common token got their advice after 8 s. Again only statuses and lengths were checked.
+
+**Not shown:** a backfill of `EVENTS` or `ASSETS`, and a slow archive.

@@ -26,7 +26,7 @@ balances from the prestate trace, it now requires the same payments from both (`
 **What remains.** After a further edit, the state that the block left is kept nowhere, and the follower stops and says so. It also stops if the edit changed only the gas, since it cannot tell that from a node whose traces are wrong.
 
 **Tests.** `LyingNodeIT.anEditThatArrivesWhileABlockIsMinedIsPublishedWithTheNext`, `anEditThatChangesWhatAContractPaysWhileItIsMinedIsPublishedWithThePaymentAsItWasMined` and `anEditAfterABlockLeavesItsPaymentsAsTheyWere`.
-`suchABlockIsPassedIfItsOwnStateHasBeenEditedToo` is expected to fail.
+`suchABlockIsPassedIfItsOwnStateHasBeenEditedToo` and `aBlockIsPassedIfAnEditChangesItsGasWhileItIsMined` are expected to fail.
 
 **An untried way to save the proofs.** The follower could keep every leaf of anvil's trie, update the named ones with `eth_getAccount`, which builds no state trie, and compare its own root with the header's.
 That call does not tell an empty account from an absent one, so the proofs would have to stay as a second path.

@@ -29,7 +29,16 @@ The parent of the fleet's first block counts as an ancestor. Of older blocks the
 **Cost, which stays a known issue.** After any fork, a client that names an abandoned block is refused for about 16 blocks, even at the fleet that served it. It was answered at once. No safe rule can do better with this header: the fleet at B has the same state,
 and gets the same request, whether or not another fleet has served a return to A. A header that also named the fleet would spare clients that have not moved; they can leave it out instead.
 
+**The two runs.** West serves block A, and a client gets it. The ledger forks to B, and West serves B's branch until A's height is final there.
+
+1. In one run, nothing more happens. The client sends A to West, and the right answer is from B's branch.
+2. In the other, the ledger returns to A, and West has yet to hear. East serves A to the client, which sends A to West. An answer from B's branch is now wrong.
+
+West has the same state and the same request in both, and no clock bounds how late it hears. So it answers both, or refuses both until A's height is decided.
+Nor can East hold A back or mark it. If it lagged and missed B, then A is a plain next block to it.
+Only more than a block's name in the header, or a link between the fleets, could tell the runs apart.
+
 **What no rule can fix.** Suppose that a fleet answers a client whose block X is off its chain. Nothing in that fleet differs if, a moment earlier, another was rewound to a branch that ends at X. So a rule either refuses such a client for ever,
 or trusts some bound on rewinds. An operator can pass any bound, so that is a stated limit. `REWINDS_OF_ANY_DEPTH` shows it in the model.
 
-**Tests.** `RegionsModelTest`, where both old rules are planted flaws, and the deep return is expected to fail; `LedgerAfterTest`; `PassedBlocksTest`; `RegionsIT`.
+**Tests.** `RegionsModelTest`, where both old rules are planted flaws, the deep return is expected to fail, and `aFleetCannotTellAClientOfAnOldForkFromOneOfADeepReturn` replays the two runs; `LedgerAfterTest`; `PassedBlocksTest`; `RegionsIT`.

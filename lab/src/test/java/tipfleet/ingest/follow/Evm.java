@@ -12,6 +12,9 @@ final class Evm {
 
     static final String LOG_A_MEBIBYTE = "621000005fa0";
 
+    /** SSTORE the contract's balance in slot 0. */
+    static final String STORE_BALANCE = "475f55";
+
     static final String REVERT = "600080fd";
 
     /** SELFDESTRUCT in its own favour. */

@@ -538,6 +538,21 @@ class LyingNodeIT {
         KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
+    /** The contract stores its balance, which costs more once that is not zero. */
+    @Test
+    void aBlockIsPassedIfAnEditChangesItsGasWhileItIsMined() throws Exception {
+        start();
+        install(ONE, Evm.STORE_BALANCE, 0);
+        anvil.mine();
+        anvil.mine();
+        mineDuringEdit(Map.of("to", ONE.toString(), "gas", "0x20000", "gasPrice", "0x77359400"), ONE.toString(), 9);
+
+        Throwable stop = catchThrowable(this::readHead);
+
+        assertThat(stop).hasMessageContaining("does not explain the balances");
+        KnownIssue.shows(() -> assertThat(stop).isNull());
+    }
+
     @Test
     void anEditAfterABlockLeavesItsPaymentsAsTheyWere() throws Exception {
         startWithDestructors();

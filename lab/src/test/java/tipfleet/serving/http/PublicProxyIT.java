@@ -69,13 +69,15 @@ class PublicProxyIT {
                         .contains("\"OK\"");
                 assertThat(proxy.output()).containsPattern("alice HTTP/1.1 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=16");
             });
-            assertThat(curl(
-                            "/v2/api/",
-                            "-dmodule=proxy&action=eth_blockNumber&data=" + "0".repeat(100_000) + "&apikey=secret-a"))
+            // On a busy machine the first list can stall the only replica, and HAProxy then rightly refuses for a moment.
+            String form = "-dmodule=proxy&action=eth_blockNumber&data=" + "0".repeat(100_000) + "&apikey=secret-a";
+            assertThat(await().atMost(Child.PATIENCE)
+                            .until(() -> curl("/v2/api/", form), reply -> !reply.contains("no_replica")))
                     .contains("\"0x9\"");
 
             replica.gate.mode = ManualGate.Mode.REFUSE;
-            await().atMost(Child.PATIENCE).until(() -> proxy.output().contains("has no server available"));
+            await().atMost(Child.PATIENCE)
+                    .until(proxy::output, log -> log.lastIndexOf("has no server available") > log.lastIndexOf("is UP"));
             assertThat(curl("/rpc?apikey=secret-a", "-d{}"))
                     .startsWith("HTTP/1.1 429")
                     .contains("-32005");

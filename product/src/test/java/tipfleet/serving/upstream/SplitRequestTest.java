@@ -25,6 +25,7 @@ import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Sample;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.Request;
 import tipfleet.storage.ethereum.Keccak;
@@ -179,6 +180,26 @@ class SplitRequestTest {
         };
 
         assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32601);
+        assertThat(named).isNull();
+    }
+
+    /** By default reth proves only the state of its head, which may be past the tip. */
+    @Test
+    void aProofThatTheNodeIsTooFarAheadToGiveGetsItsErrorAndNoAdviceToRetry() throws InterruptedException {
+        String tooOld = "distance to target block exceeds maximum proof window";
+        server.script = (method, params) -> {
+            if (!method.equals("eth_getProof") || !params.get(2).isObject()) {
+                return RESULT;
+            }
+            String hash = params.at("/2/blockHash").stringValue();
+            throw hash.equals(TIP.block().hash().toString())
+                    ? new RpcError(-32602, tooOld)
+                    : new RpcError(-32001, "block not found: hash " + hash);
+        };
+
+        JsonNode replies = answer(1, "eth_getProof", "'" + Sample.BOB + "',[]");
+
+        assertThat(replies.at("/0/error/message").stringValue()).isEqualTo(tooOld);
         assertThat(named).isNull();
     }
 
@@ -428,7 +449,8 @@ class SplitRequestTest {
                 .replace('\'', '"');
         Request request =
                 Request.parse(Collections.nCopies(count, call).toString().getBytes(UTF_8));
-        byte[] local = (method.equals("eth_call") ? "{\"result\":\"0x9\"}" : "{\"result\":null}").getBytes(UTF_8);
+        boolean pinned = method.equals("eth_call") || method.equals("eth_getProof");
+        byte[] local = (pinned ? "{\"result\":\"0x9\"}" : "{\"result\":null}").getBytes(UTF_8);
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
             SplitRequest.Merged merged = new SplitRequest(request)
                     .answer(
