@@ -10,3 +10,6 @@ Newest first, an account's whole transactions did the same. My first guess, the 
 **Cost.** Such a search may fetch about four times what it uses.
 
 **Test.** `LongListTest`.
+
+**A suspicion that did not hold.** Logs that were published with no `logIndex` read their blocks in turn, to be numbered. At 100 ms a read, 2 of 12 lists of 100 to 600 such logs were refused after 11 s, and 4 more within 2 s.
+Each was answered at its second try, since short reads are kept for a minute. Lists of 1,000 were answered or told to ask for less.

@@ -170,7 +170,8 @@ class UpstreamIT {
 
     @Test
     void tokenBalancesAfterAnEditAskForABlockAndNotForARetry() throws Exception {
-        HttpRequest balances = HttpRequest.newBuilder(rpc.resolve("/v1/accounts/" + PAYEE + "/balances?asset=" + READER))
+        HttpRequest balances = HttpRequest.newBuilder(
+                        rpc.resolve("/v1/accounts/" + PAYEE + "/balances?asset=" + READER))
                 .build();
         anvil.call("anvil_setBalance", new Address(0, 0, 0xed18).toString(), "0x1");
 

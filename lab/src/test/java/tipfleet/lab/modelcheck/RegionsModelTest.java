@@ -61,7 +61,8 @@ class RegionsModelTest {
                 "the client gets block 1");
 
         assertThat(returned.one()).isEqualTo(forked.one());
-        assertThat(returned.heads().get(returned.seenTurn())).isEqualTo(forked.heads().get(forked.seenTurn()));
+        assertThat(returned.heads().get(returned.seenTurn()))
+                .isEqualTo(forked.heads().get(forked.seenTurn()));
         assertThat(after(forked, "the client gets block 3").violation()).isEmpty();
         assertThat(after(returned, "the client gets block 3").violation()).isPresent();
     }

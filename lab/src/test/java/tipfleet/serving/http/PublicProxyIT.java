@@ -69,7 +69,8 @@ class PublicProxyIT {
                         .contains("\"OK\"");
                 assertThat(proxy.output()).containsPattern("alice HTTP/1.1 /api 200 bytes=[0-9]+ ms=[0-9]+ cost=16");
             });
-            // On a busy machine the first list can stall the only replica, and HAProxy then rightly refuses for a moment.
+            // On a busy machine the first list can stall the only replica, and HAProxy then rightly refuses for a
+            // moment.
             String form = "-dmodule=proxy&action=eth_blockNumber&data=" + "0".repeat(100_000) + "&apikey=secret-a";
             assertThat(await().atMost(Child.PATIENCE)
                             .until(() -> curl("/v2/api/", form), reply -> !reply.contains("no_replica")))

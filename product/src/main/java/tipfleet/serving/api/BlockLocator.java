@@ -84,7 +84,8 @@ public record BlockLocator(List<BlockName> newestFirst) {
             return abandoned.contains(first)
                     || (abandoned.stream()
                                     .filter(block -> first.height() < block.height() && block.height() <= finalized)
-                                    .anyMatch(block -> !wasLeftByPlainFork(block, chain) || !wasLeftByPlainFork(last, chain))
+                                    .anyMatch(block ->
+                                            !wasLeftByPlainFork(block, chain) || !wasLeftByPlainFork(last, chain))
                             && first.isOnChain(at.snapshot()));
         }
 

@@ -100,7 +100,8 @@ public final class EventStream {
 
     private ByteBuffer turn(boolean everyBlock, Position from, boolean ledgerLost) {
         BlockLocator.Fork fork = fork(from);
-        if (fork != null && fork.undoesFinalized(Objects.requireNonNull(from.locator()).last(), at)) {
+        if (fork != null
+                && fork.undoesFinalized(Objects.requireNonNull(from.locator()).last(), at)) {
             // A client that went on would credit again what the new branch repeats, so the stream stays where it is.
             lost(BlockLocator.FINALIZED_UNDONE);
             return Turn.end(out, from.toString(), false).finish();

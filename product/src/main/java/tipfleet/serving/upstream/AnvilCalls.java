@@ -85,10 +85,12 @@ final class AnvilCalls {
         for (String field : fields) {
             // Each MSTORE is at MSIZE, so it appends.
             code.append(OPCODES.get(field)).append("5952");
-            words.append("%064x".formatted(new BigInteger(header.path(field).stringValue().substring(2), 16)));
+            words.append("%064x"
+                    .formatted(new BigInteger(header.path(field).stringValue().substring(2), 16)));
         }
         Map<String, String> call = Map.of("data", code + "596000f3", "gas", "0x30000");
-        return node.of(RpcCall.of("eth_call", call, Map.of("blockHash", block.hash().toString())))
+        return node.of(RpcCall.of(
+                        "eth_call", call, Map.of("blockHash", block.hash().toString())))
                 .stringValue("")
                 .contentEquals(words);
     }

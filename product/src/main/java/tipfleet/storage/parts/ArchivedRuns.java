@@ -240,7 +240,8 @@ public final class ArchivedRuns {
         ChunkedBytes.Ranges ranges =
                 (position, length) -> readTurns.read(deadlineNanos, timeout -> read(part, position, length, timeout));
         try {
-            return search.with(PartReader.open(part, shards, new ChunkedBytes(part, cached(part, ranges), new ReadAhead(ranges))));
+            return search.with(
+                    PartReader.open(part, shards, new ChunkedBytes(part, cached(part, ranges), new ReadAhead(ranges))));
         } catch (DamagedFileException e) {
             // Another replica may have replaced the object with its own, so that cached chunks no longer fit it.
             suspect(part);

@@ -86,7 +86,9 @@ class LostLedgerTest {
     private static void assertOnlyWarns(int port) throws IOException {
         assertThat(warned(port, TIP, 200)).contains("\"height\":9");
         assertThat(warned(port, CALL, 200)).contains("0x9");
-        assertThat(warned(port, Wire.post("/rpc", "{"), 200)).as("it names no block").contains("-32700");
+        assertThat(warned(port, Wire.post("/rpc", "{"), 200))
+                .as("it names no block")
+                .contains("-32700");
         try (Wire wire = new Wire(port)) {
             assertThat(wire.send(READY).read().status()).isEqualTo(200);
         }

@@ -45,7 +45,8 @@ class LongListTest {
             byte[] key = BUSY.toBytes();
             for (int height = 0; height < BLOCKS; height++) {
                 byte[] value = valueAt(height);
-                buffer.add(buffer.bucket(key, 0), key, 0, height, 0, value.length).put(value);
+                buffer.add(buffer.bucket(key, 0), key, 0, height, 0, value.length)
+                        .put(value);
             }
             new CompactionFilter(RunPolicy.DEFAULT, null)
                     .write(Indexes.HISTORY, buffer.sorted(PART), PartWriter.open(PART, SHARDS, file, _ -> {}));
@@ -82,6 +83,8 @@ class LongListTest {
     /** A run keeps the newest transactions whole, and pointers to the rest. */
     private static byte[] valueAt(int height) {
         boolean whole = height >= BLOCKS - RunPolicy.DEFAULT.wholePerAccount();
-        return ByteBuffer.allocate(whole ? WHOLE_BYTES : TransactionValue.POINTER_BYTES).putInt(height).array();
+        return ByteBuffer.allocate(whole ? WHOLE_BYTES : TransactionValue.POINTER_BYTES)
+                .putInt(height)
+                .array();
     }
 }
