@@ -43,3 +43,4 @@
 - [A repeat missed damage in small objects, and frequent backups could starve the collector](small-objects-and-frequent-holds.md)
 - [A restored fleet served half of a fork that had been posted in a burst](restore-ends-half-a-burst.md)
 - [A killed backup could give a copy from before a rewind a run that lacked its last heights](truncated-run-mends-older-copy.md)
+- [A clone's backup took the place of its original's](clone-overwrites-fleets-backup.md)

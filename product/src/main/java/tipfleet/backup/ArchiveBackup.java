@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.coordinator.raft.CloneIds;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
@@ -128,6 +129,9 @@ public final class ArchiveBackup {
             throw new IOException("the fleet is in the middle of a rewind; run the backup again when it serves");
         }
         Chain earlier = earlierChain();
+        if (earlier.version() != 0 && CloneIds.isCloneOf(record.chain().restores(), earlier.restores())) {
+            throw refusal("is a backup of the fleet that the source is a clone of");
+        }
         requireContinues(record.chain(), earlier);
         requireSameImports(moment, earlier);
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {

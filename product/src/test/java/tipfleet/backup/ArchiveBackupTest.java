@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.node.SpareRecord;
+import tipfleet.coordinator.raft.CloneIds;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
@@ -26,6 +27,7 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchiveRefusedException;
@@ -142,6 +144,28 @@ class ArchiveBackupTest extends BackedUpFleet {
         backUp(source);
 
         assertThat(copy.keys()).contains(kept).doesNotContain(deleted);
+    }
+
+    @Test
+    void aCloneRenewsItsOwnCopyButNotTheFleets() throws IOException {
+        Chain fleets = backUp(source).chain();
+        chain = chain.restoredBy(CloneIds.from(7)).inGeneration(2);
+        serve(2);
+        record();
+
+        assertThatThrownBy(() -> backUp(source))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("the source is a clone of");
+
+        assertThat(ArchiveRecords.newestChain(copy)).isEqualTo(fleets);
+        FakeObjectStore own = new FakeObjectStore();
+        for (int backups = 0; backups < 2; backups++) {
+            serve(1);
+            record();
+            ArchiveBackup backup = new ArchiveBackup(source, own);
+            assertThat(backup.run(folder, Duration.ZERO, Duration.ZERO).chain()).isEqualTo(chain);
+            backup.release();
+        }
     }
 
     @Test
