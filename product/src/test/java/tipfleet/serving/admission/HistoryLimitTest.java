@@ -8,6 +8,7 @@ import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.testing.KnownIssue;
 
 /** Each test offers more calls than the limit lets in. */
 class HistoryLimitTest {
@@ -24,6 +25,30 @@ class HistoryLimitTest {
 
         assertThat(took.getCount()).isGreaterThanOrEqualTo(10L * capacity);
         assertThat(took.getMax()).isLessThan(250 * MILLISECOND);
+    }
+
+    /** The trial takes the machine's own slowing for its failure, so the usual least holds until the next one. */
+    @Test
+    void machineThatTurnsVerySlowQueuesOnlyTheUsualLeastUntilTheNextTrial() {
+        run(12, 150, 60 * MILLISECOND);
+        run(2, 50, 60 * MILLISECOND);
+
+        LongSummaryStatistics first = run(10, 50, 60 * MILLISECOND);
+        LongSummaryStatistics later = run(10, 50, 60 * MILLISECOND);
+
+        assertThat(first.getCount()).isEqualTo(500);
+        assertThat(first.getMax()).isLessThanOrEqualTo(640 * MILLISECOND);
+        assertThat(later.getMax()).isLessThan(250 * MILLISECOND);
+    }
+
+    @Test
+    void machineThatTurnsVerySlowEndsCallsBeforeClientsAskAgain() {
+        run(12, 150, 60 * MILLISECOND);
+        run(2, 50, 60 * MILLISECOND);
+
+        LongSummaryStatistics took = run(10, 50, 60 * MILLISECOND);
+
+        KnownIssue.shows(() -> assertThat(took.getMax()).isLessThan(250 * MILLISECOND));
     }
 
     @ParameterizedTest
