@@ -60,6 +60,12 @@ public final class ImportsFirst {
     /** With more blocks missing, each may be stored quickly, and the ledger still be faster. */
     private static final int MOST_OF_A_FORK = 8;
 
+    /** A backlog that shrinks by a block this often will end, so the rest of the time is the queries'. */
+    private static final long SLOWEST_GAIN_NANOS = 5 * Timing.SECOND;
+
+    /** A backlog's blocks are stored two at a time, which takes a small machine over two seconds. */
+    private static final long BACKLOG_STALL_NANOS = 3 * Timing.SECOND;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** What a thread has paid for. */
@@ -80,6 +86,11 @@ public final class ImportsFirst {
 
     /** The same for only the oldest. If that one is lost, later ones are still stored. */
     private volatile long oldestGainedNanos;
+
+    /** The most blocks that were missing since none was, and when that was reached. */
+    private volatile int mostMissing;
+
+    private volatile long mostMissingNanos;
 
     /**
      * @param cores what the process can get, which may be a part of one
@@ -128,6 +139,10 @@ public final class ImportsFirst {
         if (missing.isEmpty() || !blocks.contains(missing.getFirst())) {
             oldestGainedNanos = clock.getAsLong();
         }
+        if (blocks.isEmpty() || blocks.size() > mostMissing) {
+            mostMissing = blocks.size();
+            mostMissingNanos = clock.getAsLong();
+        }
         missing = blocks;
     }
 
@@ -140,10 +155,17 @@ public final class ImportsFirst {
         if (missing.isEmpty() || nowNanos - oldestGainedNanos >= Lack.HEAD.untilNanos) {
             return ImportState.CURRENT;
         }
-        boolean late = stalledNanos >= Lack.HEAD.fromNanos
-                || (tip != null && tip.isInForce())
-                || (missing.size() > MOST_OF_A_FORK && head != null && head.isInForce());
-        return late ? ImportState.LATE : ImportState.GAINING;
+        boolean slow = isBacklogShrinking(nowNanos)
+                ? stalledNanos >= BACKLOG_STALL_NANOS
+                : stalledNanos >= Lack.HEAD.fromNanos
+                        || (missing.size() > MOST_OF_A_FORK && head != null && head.isInForce());
+        return slow || (tip != null && tip.isInForce()) ? ImportState.LATE : ImportState.GAINING;
+    }
+
+    /** One block fewer is no sign of that, since the ledger's next may be due. */
+    private boolean isBacklogShrinking(long nowNanos) {
+        int gained = mostMissing - missing.size();
+        return mostMissing > MOST_OF_A_FORK && gained > 1 + (nowNanos - mostMissingNanos) / SLOWEST_GAIN_NANOS;
     }
 
     /** While the replica is late, sleeps for what the calling thread has used beyond the queries' share. Says whether it slept. */

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.testing.KnownIssue;
 
 class ImportStateTest {
     private long nowNanos;
@@ -40,6 +41,56 @@ class ImportStateTest {
         nowNanos += SECOND;
 
         miss(IntStream.range(1, 20));
+
+        assertThat(imports.state()).isEqualTo(ImportState.LATE);
+    }
+
+    @Test
+    void replicaThatGainsOnTheLedgerIsNotLateWithItsBacklog() {
+        imports.setLacking(Lack.HEAD, true);
+        miss(IntStream.range(0, 20));
+
+        for (int step = 1; step < 9; step++) {
+            miss(IntStream.range(3 * step, 20 + step));
+            nowNanos += 2 * SECOND;
+            assertThat(imports.state()).isEqualTo(ImportState.GAINING);
+        }
+
+        nowNanos += SECOND;
+        assertThat(imports.state()).isEqualTo(ImportState.LATE);
+    }
+
+    /** It has stored two blocks in the time of one, but cannot yet know that the ledger is slower. */
+    @Test
+    void replicaIsNotLateAsItBeginsToGain() {
+        imports.setLacking(Lack.HEAD, true);
+        miss(IntStream.range(0, 20));
+        nowNanos += 2 * SECOND;
+
+        miss(IntStream.range(2, 21));
+
+        KnownIssue.shows(() -> assertThat(imports.state()).isEqualTo(ImportState.GAINING));
+    }
+
+    @Test
+    void replicaIsLateAgainOnceItsBacklogStopsShrinking() {
+        imports.setLacking(Lack.HEAD, true);
+        miss(IntStream.range(0, 20));
+
+        for (int second = 1; second <= 15; second++) {
+            nowNanos += SECOND;
+            miss(IntStream.range(3 + second, 20 + second));
+            assertThat(imports.state()).isEqualTo(second < 10 ? ImportState.GAINING : ImportState.LATE);
+        }
+    }
+
+    @Test
+    void backlogThatHasEndedExcusesNoLaterBlock() {
+        miss(IntStream.range(0, 20));
+        miss(IntStream.empty());
+
+        miss(IntStream.of(20));
+        nowNanos += SECOND;
 
         assertThat(imports.state()).isEqualTo(ImportState.LATE);
     }
