@@ -26,3 +26,4 @@
 - [4,000 streams made the shipped HAProxy files hang every other client](streams-fill-the-balancer.md)
 - [The shipped balancers ended a cut body as if it were whole, over HTTP/2 and HTTP/1.0](balancers-hide-cut-bodies.md)
 - [6,000 wallets that polled over HTTP/2 made HAProxy hang every new client](pollers-fill-the-balancer.md)
+- [A client with no key made the public HAProxy file refuse every customer](keyless-client-fills-the-balancer.md)

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,30 +157,22 @@ class BalancerFilesIT {
 
     @Test
     void idleConnectionsDoNotFillHaproxy() throws Exception {
-        List<Wire> open = new ArrayList<>();
         int port = FreePorts.findRange(1);
         try (TestServer replica = new TestServer();
-                Child _ = start("haproxy", replica.server.port(), port)) {
+                Child _ = start("haproxy", replica.server.port(), port);
+                IdleConnections idle = new IdleConnections()) {
             await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/v1/tip")) == 200);
-            while (open.size() < 6100) {
-                try {
-                    open.add(new Wire(port, "127.0.0.2"));
-                } catch (SocketException e) {
-                    // HAProxy's rejection can arrive before connect() returns.
-                    assertThat(e).hasMessageContaining("reset");
-                    assertThat(open.size()).isGreaterThan(5490);
-                }
+
+            assertThat(idle.open(6100, port, "127.0.0.2").closedByServer()).isTrue();
+            try (Wire other = new Wire(port)) {
+                assertThat(other.get("/v1/stream").status()).isEqualTo(200);
             }
 
-            assertThat(open.getLast().closedByServer()).isTrue();
+            assertThat(idle.open(1600, port, "127.0.0.3").closedByServer()).isTrue();
             try (Wire other = new Wire(port)) {
                 other.socket.setSoTimeout(2000);
                 assertThat(other.get("/v1/tip").status()).isEqualTo(200);
                 assertThat(other.closedByServer()).isTrue();
-            }
-        } finally {
-            for (Wire wire : open) {
-                wire.close();
             }
         }
     }

@@ -7,8 +7,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,23 +106,35 @@ class PublicProxyIT {
     @Test
     void inACrowdAPollerThatPrefersHttp2KeepsNoConnection() throws Exception {
         HttpServer gateway = StubServer.start();
-        List<Wire> crowd = new ArrayList<>();
-        try (Child _ = haproxy(gateway.getAddress().getPort())) {
+        try (Child _ = haproxy(gateway.getAddress().getPort());
+                IdleConnections crowd = new IdleConnections()) {
             awaitProxy();
             String twice = "/health/ready?_apikey=secret-a&poll=[1-2]";
             String[] countConnections = {"--http2", "-obody", "-w%{http_code}:%{num_connects} "};
             assertThat(curl(twice, countConnections)).isEqualTo("200:1 200:0 ");
 
-            while (crowd.size() < 4100) {
-                crowd.add(new Wire(port, "127.0.0.3"));
-            }
+            crowd.open(4100, port, "127.0.0.3");
 
             assertThat(curl(twice, countConnections)).isEqualTo("200:1 200:1 ");
         } finally {
             gateway.stop(0);
-            for (Wire wire : crowd) {
-                wire.close();
-            }
+        }
+    }
+
+    @Test
+    void anAddressWithoutAKeyLeavesRoomForCustomersQueriesAndStreams() throws Exception {
+        HttpServer gateway = StubServer.start();
+        gateway.createContext("/v1/", exchange -> exchange.sendResponseHeaders(204, -1));
+        try (Child _ = haproxy(gateway.getAddress().getPort());
+                IdleConnections keyless = new IdleConnections()) {
+            awaitProxy();
+
+            assertThat(keyless.open(6100, port, "127.0.0.3").closedByServer()).isTrue();
+
+            assertThat(curl("/v1/tip?_apikey=secret-a")).startsWith("HTTP/1.1 204");
+            assertThat(curl("/v1/stream?_apikey=secret-a")).startsWith("HTTP/1.1 204");
+        } finally {
+            gateway.stop(0);
         }
     }
 
