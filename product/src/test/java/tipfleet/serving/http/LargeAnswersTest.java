@@ -31,8 +31,10 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.net.Mappers;
+import tipfleet.runtime.net.Transport;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Answers that are compressed, or too large to make in one piece. */
@@ -127,6 +129,21 @@ class LargeAnswersTest {
         assertThatThrownBy(old::rest).isInstanceOf(SocketException.class);
         assertThatThrownBy(post(call, "identity").body()::readAllBytes).isInstanceOf(IOException.class);
         assertThat(replica.metrics()).contains("unfinished_result");
+    }
+
+    @Test
+    void overHttp10AResultWhoseServerDiesCannotPassForWhole() throws Exception {
+        TestServer dying = new TestServer();
+        dying.gate.moveTo(A7, A8, HEAVY);
+        try (Wire old = dying.connect()) {
+            old.send(Wire.post("/rpc", call("eth_getLogs", "{}")).replace("HTTP/1.1", "HTTP/1.0"));
+            assertThat(old.readHead().status()).isEqualTo(200);
+
+            // This closes the sockets as the end of the process would, with no last word from the server.
+            Transport.stop(dying.loops);
+
+            KnownIssue.shows(() -> assertThatThrownBy(old::rest).isInstanceOf(SocketException.class));
+        }
     }
 
     @Test
