@@ -95,3 +95,4 @@
 - [A restart of the next leader delays the warning of a fork](restart-delays-fork-warning.md)
 - [A deletion on a hung disk stopped a feed's heartbeats](hung-deletion-stops-heartbeats.md)
 - [Each deep post with one mark looked up the settled blocks below it again](marked-deep-posts-repeat-look-ups.md)
+- [A cut-off feed read a whole block before it refused it, and split a burst](cut-off-feed-reads-first.md)

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -77,10 +78,12 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ForwardingStore;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
@@ -988,8 +991,19 @@ class FeedNodeTest {
         feed.close();
         coordinator.moveTip(second.hash());
 
-        startFeed("wiped");
+        AtomicInteger uploads = new AtomicInteger();
+        startFeed("wiped", new ForwardingStore(archive) {
+            @Override
+            public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
+                if (key.contains(second.hash().toString().substring(2)) && uploads.incrementAndGet() <= 3) {
+                    throw new ArchiveAwayException("it hung");
+                }
+                store.put(key, file, checksum, timeout);
+            }
+        });
 
+        await().atMost(EVENTUALLY).until(() -> uploads.get() >= 3);
+        assertThat(archiveKey(second.hash())).isNotEmpty();
         await().atMost(EVENTUALLY)
                 .until(() ->
                         new ArchivedBlocks(archive).has(EncodedBlock.of(second).info(), EVENTUALLY));
@@ -1179,6 +1193,7 @@ class FeedNodeTest {
         new LogPages(archive, Chain.EMPTY).write(coordinator.settled());
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == served.size());
         AtomicInteger reads = new AtomicInteger();
+        AtomicInteger planWrites = new AtomicInteger();
         feed.close();
         startFeed("flaky", new ForwardingStore(archive) {
             @Override
@@ -1192,6 +1207,15 @@ class FeedNodeTest {
                     throws ArchiveAwayException {
                 failNowAndThen();
                 return store.list(prefix, afterKey, limit, timeout);
+            }
+
+            // A plan needs two writes in a row.
+            @Override
+            public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+                if (key.startsWith("rewinds/") && planWrites.incrementAndGet() % 2 == 0) {
+                    throw new ArchiveAwayException("it hung");
+                }
+                store.put(key, content, timeout);
             }
 
             private void failNowAndThen() throws ArchiveAwayException {
@@ -1256,6 +1280,36 @@ class FeedNodeTest {
 
         assertThat(retryableCodeWithin(Registrar.PATIENCE, blocks.child(unheard, 1), query))
                 .isEqualTo("coordinator_away");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itRefusesALargeBlockAtItsFirstBytesAndStillOffersItsFork(boolean binary) throws Exception {
+        Block rival = blocks.child(serve(3).get(1), 1);
+        feed.close();
+        coordinator.cutOff = true;
+        launchFeed("feed", archive);
+        String head = String.join(
+                "\r\n",
+                "POST /v1/blocks HTTP/1.1",
+                "Host: feed",
+                "Authorization: Bearer " + network.credentials().secret(),
+                "Content-Type: " + (binary ? BinaryBlock.MEDIA_TYPE : "application/json"),
+                "Transfer-Encoding: chunked",
+                "",
+                Integer.toHexString(PostReader.PEEK_BYTES + 1),
+                "");
+
+        try (Socket post = new Socket(url.getHost(), url.getPort())) {
+            post.setSoTimeout(5_000);
+            post.getOutputStream().write(head.getBytes(UTF_8));
+            post.getOutputStream()
+                    .write(Arrays.copyOf(binary ? BinaryBlock.toBytes(rival) : json(rival), PostReader.PEEK_BYTES));
+            assertThat(post.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 503");
+        }
+        coordinator.elect();
+
+        awaitOffers(rival);
     }
 
     @Test

@@ -61,6 +61,11 @@ final class ForkOffers {
                         .anyMatch(entry -> !entry.abandoned() && entry.block().height() < block.height());
     }
 
+    /** Stands for a block whose content has not come. Of an offer, only the header is ever shown. */
+    static BlockInfo unread(BlockHeader block) {
+        return new BlockInfo(block, 0, block.hash());
+    }
+
     /** {@code POST /v1/ledger/fork}. */
     void takeReport(ApiCall call) throws IOException, InterruptedException {
         call.allowOnlyParameters();
@@ -72,9 +77,7 @@ final class ForkOffers {
         if (report.turn() != null && !report.turn().equals(registrar.presentTurn())) {
             throw PostRefusals.turnOver();
         }
-        // Only the header is ever shown.
-        BlockInfo block =
-                new BlockInfo(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0), 0, report.hash());
+        BlockInfo block = unread(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0));
         boolean current = Boolean.TRUE.equals(report.current());
         PostTerms terms = current ? PostTerms.inPlaceOf(report.head()) : PostTerms.HEAD.onlyAfter(report.head());
         if (leavesHead(List.of(block), terms, chain, true)

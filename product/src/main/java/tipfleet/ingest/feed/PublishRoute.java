@@ -5,11 +5,14 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.time.Duration;
 import tipfleet.ingest.feed.Arrivals.Arrival;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -18,6 +21,12 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 /** {@code POST /v1/blocks}. */
 final class PublishRoute implements ApiServer.Handler {
+    /** A body up to this size is read too quickly to use up a burst's pause. */
+    private static final long SMALL_BYTES = 100_000;
+
+    /** Most clients read no answer while they send. With the 0.9 s before a refusal, this is less than a burst's pause. */
+    private static final Duration REST_OF_REFUSED = Duration.ofMillis(300);
+
     private final Registrar registrar;
     private final SecondCopies copies;
     private final BodyBudget budget;
@@ -102,7 +111,17 @@ final class PublishRoute implements ApiServer.Handler {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
-        try (InputStream body = budget.admit(arrival.watch(call.body()), declaredBytes, form.weight)) {
+        try (InputStream admitted = budget.admit(arrival.watch(call.body()), declaredBytes, form.weight)) {
+            PushbackInputStream body = new PushbackInputStream(admitted, PostReader.PEEK_BYTES);
+            BlockHeader first = length == null || declaredBytes > SMALL_BYTES ? PostReader.peek(form, body) : null;
+            if (first != null) {
+                try {
+                    intake.requireTouchEarly(first, query, arrival);
+                } catch (ApiException e) {
+                    call.limitBody(REST_OF_REFUSED);
+                    throw e;
+                }
+            }
             return intake.accept(reader.read(form, body, declaredBytes), query, arrival);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));

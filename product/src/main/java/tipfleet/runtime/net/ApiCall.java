@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -153,6 +154,11 @@ public final class ApiCall {
         } catch (IllegalArgumentException e) {
             throw ApiException.badRequest("the URL has a malformed escape");
         }
+    }
+
+    /** Closes the connection if the rest of the body takes longer. The client may then never see its answer. */
+    public void limitBody(Duration left) {
+        connection.limitBody(left);
     }
 
     /** Whether the call was answered, and its connection can carry another. */

@@ -182,6 +182,11 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
         }
     }
 
+    /** Until the next request, nothing is awaited from the client after that time. */
+    void limitBody(Duration left) {
+        deadlineNanos = System.nanoTime() + left.toNanos();
+    }
+
     /** Closing on a client that is still sending would reset the connection, and it would never see its answer. */
     void discardBody() throws IOException {
         for (long discarded = 0; !continueOwed && fill(); piece.skipBytes(piece.readableBytes())) {
