@@ -45,6 +45,7 @@
 - [With slow disks or links, two candidates could split the vote for over 20 s](slow-disks-split-votes.md)
 - [A node that had recorded slowly could not lead, though it alone could record](slow-leader-barred.md)
 - [A leader whose path to the replicas was slow kept the lead, and the fleet was down](slow-leader-keeps-lead.md)
+- [A leader whose path to the replicas slowed by degrees kept the lead](slowing-leader-keeps-lead.md)
 - [A founder that alone lacked the archive still went on without it, if the others reached it slowly](slow-probe-skips-archive.md)
 - [A stray coordinator gave its fleet's id to empty nodes, for good](stray-captures-empty-node.md)
 - [Two processes with one coordinator's name both served, and one side's tips were lost](twins-both-serve.md)

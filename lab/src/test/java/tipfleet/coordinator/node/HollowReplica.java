@@ -68,8 +68,10 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
 
     /** Nothing passes between it and the leader of this term. */
     volatile long cutOffFromTerm;
-    /** What the leader of this term sends takes a second. */
+    /** What the leader of this term sends takes {@link #farDelayNanos}. */
     volatile long farFromTerm;
+
+    volatile long farDelayNanos;
 
     final HollowFront front;
 
@@ -226,7 +228,7 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
             };
             Runnable delivery = () -> handle(now -> session.receive(uplink, message, now));
             if (term == farFromTerm) {
-                loop.schedule(delivery, Timing.SECOND, NANOSECONDS);
+                loop.schedule(delivery, farDelayNanos, NANOSECONDS);
             } else {
                 delivery.run();
             }

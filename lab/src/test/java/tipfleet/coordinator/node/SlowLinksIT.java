@@ -97,10 +97,30 @@ class SlowLinksIT {
     @Test
     void aLeaderThatIsTooFarFromTheReplicasHandsOver() throws Exception {
         long term = fleet.term();
-        fleet.replicas.forEach(replica -> replica.farFromTerm = term);
+        delayReplicasFrom(term, 1000);
 
         until("another leads", () -> fleet.term() > term);
         fleet.advance();
+    }
+
+    /** Each proof of hearing is then fresh when it comes, and stale a moment later. */
+    @Test
+    void soDoesOneWhoseDelayGrowsToJustUnderTheSilence() throws Exception {
+        long term = fleet.term();
+        for (int millis = 100; millis <= 800; millis += 100) {
+            delayReplicasFrom(term, millis);
+            Thread.sleep(500);
+        }
+
+        until("another leads", () -> fleet.term() > term);
+        fleet.advance();
+    }
+
+    private void delayReplicasFrom(long term, int millis) {
+        for (HollowReplica replica : fleet.replicas) {
+            replica.farDelayNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+            replica.farFromTerm = term;
+        }
     }
 
     private List<String> slowAlarms() throws Exception {

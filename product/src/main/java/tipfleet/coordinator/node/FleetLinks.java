@@ -167,10 +167,11 @@ final class FleetLinks {
                 host.post(now -> coordinator.fromReplica(connection, message, now));
                 return;
             }
-            long arrived = MonotonicClock.nanos();
-            // Over a slow path renewals still arrive, but the leader takes none, and so does not reach that replica.
-            if (message instanceof ToCoordinator.Renewal renewal && arrived - renewal.heardStamp() < Timing.SILENCE) {
-                connection.heardAt.setRelease(arrived);
+            // A renewal counts from when a quick path would have brought it, so a replica that the leader finds silent
+            // is not reached.
+            if (message instanceof ToCoordinator.Renewal renewal) {
+                long dueAt = Math.min(MonotonicClock.nanos(), renewal.heardStamp() + Timing.RENEWAL_INTERVAL);
+                connection.heardAt.accumulateAndGet(dueAt, Math::max);
             }
             if (connection.unread.getAndSet(message) == null) {
                 host.post(now -> coordinator.fromReplica(
