@@ -10,8 +10,7 @@ HTTP/1.0 had the same fault in all three files. A body without a length ends whe
 
 **Fix.** The files [speak only HTTP/1.1](../../only-http-1.1.md). Health checks and streams may still use HTTP/1.0, since the former have a length and the latter mark each event's end.
 
-**What stays.** A client of HTTP/1.0 that asks a gateway or replica directly sees a cut only if the server lives to reset the connection. With the gateway killed, curl got 10.5 of 48 MB and ended with 0.
-The remedy is to set `SO_LINGER` to 0 when such a body begins, and to clear it once the kernel has the last byte. This was found too late in the release to change how connections close.
-`LargeAnswersTest.overHttp10AResultWhoseServerDiesCannotPassForWhole` is expected to fail.
+A client of HTTP/1.0 that asked a gateway or replica directly saw a cut only if the server lived to reset the connection. With the gateway killed, curl got 10.5 of 48 MB and ended with 0.
+`SO_LINGER` is now 0 from when such a body begins until the kernel has its last byte (`LargeAnswersTest.overHttp10AResultWhoseServerDiesCannotPassForWhole`).
 
 **Tests.** `PublicProxyIT.aCutBodyShowsWhicheverVersionTheClientPrefers`, `BalancerFilesIT.aCutBodyShowsOverHttp11AndOtherVersionsAreRefused` and `haproxyRefusesAClientThatBeginsWithHttp2`.

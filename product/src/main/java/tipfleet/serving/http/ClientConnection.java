@@ -62,6 +62,7 @@ final class ClientConnection {
     private boolean serveScheduled;
     private boolean abandoned;
     private boolean listedAsIdle;
+    private boolean resetsOnClose;
     private int heldBytes;
 
     private @Nullable OpenResponse open;
@@ -231,6 +232,9 @@ final class ClientConnection {
             dispatcher.responses.openHead(writer, pending, answer.tip(), answer.gzip() != null);
             if (!pending.request.headOnly()) {
                 open = new OpenResponse(pending.request, answer.gzip());
+                if (!open.isEventStream() && !OpenResponse.isChunked(open.request)) {
+                    resetOnClose(true);
+                }
                 writeAnswer(pending, answer);
             }
         } else if (answer.status() != Status.OK) {
@@ -327,10 +331,6 @@ final class ClientConnection {
 
     void drop(String reason) {
         port.metrics.dropped(reason);
-        if (open != null && !open.isEventStream() && !OpenResponse.isChunked(open.request) && channel.isOpen()) {
-            // For HTTP/1.0, a reset is the only sign that a body without a length is not whole.
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
-        }
         forget();
         channel.close();
     }
@@ -485,7 +485,16 @@ final class ClientConnection {
         drop("internal_error");
     }
 
+    /** For HTTP/1.0, a reset is the only sign that a body without a length is not whole. The kernel sends it even if this process dies. */
+    private void resetOnClose(boolean reset) {
+        if (reset != resetsOnClose && channel.isOpen()) {
+            resetsOnClose = reset;
+            channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+        }
+    }
+
     private void end() {
+        resetOnClose(false);
         state = State.ENDED;
         requests.seal();
         if (channel.isInputShutdown() || dispatcher.isStopping()) {

@@ -34,7 +34,6 @@ import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.rpc.JsonRpc;
-import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Answers that are compressed, or too large to make in one piece. */
@@ -142,8 +141,18 @@ class LargeAnswersTest {
             // This closes the sockets as the end of the process would, with no last word from the server.
             Transport.stop(dying.loops);
 
-            KnownIssue.shows(() -> assertThatThrownBy(old::rest).isInstanceOf(SocketException.class));
+            assertThatThrownBy(old::rest).isInstanceOf(SocketException.class);
         }
+    }
+
+    @Test
+    void overHttp10AWholeResultEndsWithoutAReset() throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+        Wire old = replica.connect()
+                .send(Wire.post("/rpc", call("eth_getLogs", "{}")).replace("HTTP/1.1", "HTTP/1.0"));
+        old.readHead();
+
+        assertThat(Mappers.JSON.readTree(old.rest()).get("result").size()).isEqualTo(TRANSACTIONS);
     }
 
     @Test
