@@ -110,3 +110,4 @@
 - [A batch with a passed call gave a dead branch's receipt with no warning](unnamed-answer-hides-lost-ledger.md)
 - [On anvil, one call gave three results in one block's name](anvil-call-sees-another-header.md)
 - [After an edit on anvil, token balances were refused as retryable](anvil-edit-refuses-token-balances.md)
+- [A gateway with an upstream node turned "send fewer calls" into "retry"](upstream-hides-too-slow.md)

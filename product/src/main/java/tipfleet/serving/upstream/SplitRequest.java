@@ -201,7 +201,7 @@ final class SplitRequest {
             throws InterruptedException {
         boolean notFound = reply.length < UpstreamNode.MAX_REPLY_BYTES
                 && JSON.readTree(reply).path("result").isNull();
-        return notFound ? calls.pending(call, local.tip().block()).orElse(null) : null;
+        return notFound ? calls.pending(call, local.block()).orElse(null) : null;
     }
 
     private static CallOutcome pinned(Call call, byte[] lookUp, ReplicaReplies local, NodeCalls calls)
@@ -217,7 +217,7 @@ final class SplitRequest {
         if (found.isNull()) {
             return CallOutcome.error(NOT_FOUND, "that block is not on the tip's chain", true);
         }
-        BlockName tip = local.tip().block();
+        BlockName tip = local.block();
         BlockName block = found.isObject()
                 ? new BlockName(
                         Quantity.parseLong(found.path("number").stringValue()),

@@ -216,7 +216,7 @@ public final class Upstream implements AutoCloseable {
         ReplicaReplies get() throws InterruptedException {
             try {
                 Given answer = given.get();
-                if (answer.tip() == null || answer.answer().status() != Status.OK) {
+                if (answer.answer().status() != Status.OK) {
                     throw new RefusalException(Refusals.NO_REPLICA);
                 }
                 return ReplicaReplies.of(answer.tip(), answer.answer().body().array());

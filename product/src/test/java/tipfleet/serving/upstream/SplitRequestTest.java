@@ -43,6 +43,7 @@ class SplitRequestTest {
     private final FairBudget budget = new FairBudget(6 << 20);
     private boolean smallValues;
     private TipName named;
+    private ReplicaReplies fromReplicas;
 
     @AutoClose
     private final ScriptedServer server = new ScriptedServer((_, _) -> RESULT);
@@ -181,6 +182,21 @@ class SplitRequestTest {
 
         assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32601);
         assertThat(named).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"eth_getTransactionByHash", "eth_call"})
+    void theReplicasAdviceToAskForLessIsPassedOnInNoBlocksName(String method) throws InterruptedException {
+        fromReplicas = ReplicaReplies.of(null, "[{\"error\":{\"code\":-32003}}]".getBytes(UTF_8));
+
+        assertThat(answer(1, method, "{}").at("/0/error/code").intValue()).isEqualTo(-32003);
+        assertThat(named).isNull();
+    }
+
+    @Test
+    void aResultOfTheReplicasThatNamesNoBlockIsNot() {
+        assertThatThrownBy(() -> ReplicaReplies.of(null, "[{\"error\":{}},{\"result\":1}]".getBytes(UTF_8)))
+                .isInstanceOf(RefusalException.class);
     }
 
     /** By default reth proves only the state of its head, which may be past the tip. */
@@ -454,7 +470,9 @@ class SplitRequestTest {
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
             SplitRequest.Merged merged = new SplitRequest(request)
                     .answer(
-                            (_, _) -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
+                            (_, _) -> fromReplicas != null
+                                    ? fromReplicas
+                                    : new ReplicaReplies(TIP, Collections.nCopies(count, local)),
                             new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true, smallValues),
                             memory);
             named = merged.tip();
