@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools. A clone ran the fleet's backu
 
 **Fix.** A backup ends with 2 if the source descends from a clone and the copy's record does not. A clone that was made without `--clone` looks like the restored fleet, and is not refused.
 
-**Test.** `ArchiveBackupTest.aCloneRenewsItsOwnCopyButNotTheFleets`.
+**Tests.** `ArchiveBackupTest.aCloneRenewsItsOwnCopyButNotTheFleets` and `norDoesItWriteToTheFleetsLiveArchive`.

@@ -62,7 +62,7 @@
 - [Three results of an import that stopped between its catalog and its mark (one open)](unfinished-import-below-a-fleet.md)
 - [`export` gave no way to print a former tip whose hash had two contents](two-tips-under-one-hash.md)
 - [A catalog that landed just after a put-back hid it](late-catalog-hides-put-back.md)
-- [An unmarked later starting state brought an account back (partly open)](unmarked-state-revives-account.md)
+- [An unmarked later starting state brought an account back](unmarked-state-revives-account.md)
 - [A backup brought back an import that a restore had undone](backup-revives-undone-import.md)
 - [Folding two bases that overlapped could stop sealing for good](straddling-bases-stop-sealing.md)
 - [An import that ended during a return by rewind gave one block two answers](import-during-a-return.md)

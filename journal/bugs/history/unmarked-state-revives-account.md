@@ -1,4 +1,4 @@
-# An unmarked later starting state brought an account back (partly open)
+# An unmarked later starting state brought an account back
 
 Found by models that tested imports. Release 0.7.0 exported a fleet with a past as one chain with no marks. Imported again, the fleet's own state counted as a plain block, and an account that it had dropped kept its old balance.
 
@@ -18,7 +18,7 @@ It never decides that a block is a state, which is how [the earlier guess](start
 | Began at block 1, and imported block 0 below it | Its starting state, which B has left | 0 |
 
 Their `export --chain` gave the same bytes. So it did when each fleet's first post had `stateFrom=2`, which makes the state one in parts. An import gets nothing but that file, so either answer is wrong for one fleet.
-A refusal would be safe, but every ledger has blocks that lack an earlier account. The same pair exists for a state of any size, since any list of accounts is also a valid plain block.
+A refusal would be safe, but every ledger has blocks that lack an earlier account. The same pair exists for a state of any size, since any list of accounts is also a valid plain block. So what stays is one of [the limits](../../../docs/promises.md#limits).
 
 **Cost.** One more pass over the import's notes, and a few blocks read for each suspect. A suspect that drops nothing has all blocks below it read once more. A publisher that lists many unchanged accounts may need the option.
 

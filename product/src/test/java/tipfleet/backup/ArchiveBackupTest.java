@@ -169,6 +169,23 @@ class ArchiveBackupTest extends BackedUpFleet {
     }
 
     @Test
+    void norDoesItWriteToTheFleetsLiveArchive() throws IOException {
+        serve(1);
+        record();
+        for (String key : source.keys()) {
+            copy.put(key, source.get(key, TIMEOUT).orElseThrow(), TIMEOUT);
+        }
+        List<String> live = copy.keys();
+        chain = chain.restoredBy(CloneIds.from(7)).inGeneration(2);
+        serve(2);
+        record();
+
+        assertThatThrownBy(() -> backUp(source)).hasMessageContaining("the source is a clone of");
+
+        assertThat(copy.keys()).isEqualTo(live);
+    }
+
+    @Test
     void aRecordThatTheStoreRefusesIsNotPassedOverAsDamaged() throws IOException {
         serve(1);
         record();
