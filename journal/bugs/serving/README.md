@@ -111,3 +111,4 @@
 - [On anvil, one call gave three results in one block's name](anvil-call-sees-another-header.md)
 - [After an edit on anvil, token balances were refused as retryable](anvil-edit-refuses-token-balances.md)
 - [A gateway with an upstream node turned "send fewer calls" into "retry"](upstream-hides-too-slow.md)
+- [Splitting a request for the upstream node changed its limits, and hid errors of bad input](split-request-changes-limits.md)

@@ -33,6 +33,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** A gateway with {@code --upstream}. It and the follower reach one anvil through proxies of their own. */
@@ -166,6 +167,22 @@ class UpstreamIT {
         pay();
         answers.awaitTip();
         assertThat(post(call(READER, "'latest'")).block()).isPresent();
+    }
+
+    @Test
+    void norOnceItHasAnotherChainId() throws Exception {
+        followed.status = () -> 503;
+        long own = Quantity.parseLong(anvil.call("eth_chainId").stringValue());
+        anvil.call("anvil_setChainId", 5);
+        Response edited;
+        try {
+            edited = post(call(READER, "'latest'"));
+        } finally {
+            anvil.call("anvil_setChainId", own);
+        }
+
+        assertThat(edited.status()).isEqualTo(200);
+        KnownIssue.shows(() -> assertThat(edited.block()).isEmpty());
     }
 
     @Test

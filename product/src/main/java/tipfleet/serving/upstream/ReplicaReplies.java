@@ -23,7 +23,10 @@ record ReplicaReplies(@Nullable TipName tip, List<byte[]> replies) {
     static ReplicaReplies of(@Nullable TipName tip, byte[] batch) {
         List<byte[]> replies = new ArrayList<>();
         try (JsonParser parser = JsonMapper.shared().createParser(batch)) {
-            parser.nextToken();
+            if (parser.nextToken() == JsonToken.START_OBJECT) {
+                // They could not read it: a lone call lies one level deeper in a batch.
+                replies.add(batch);
+            }
             while (parser.nextToken() == JsonToken.START_OBJECT) {
                 int start = (int) parser.currentTokenLocation().getByteOffset();
                 parser.skipChildren();

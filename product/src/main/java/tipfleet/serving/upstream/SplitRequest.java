@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.RpcHandler;
@@ -77,6 +78,16 @@ final class SplitRequest {
     SplitRequest(Request request) {
         batch = request.batch();
         request.entries().forEach(this::plan);
+        // Only a lone call's result may be of any size, so the client's batch must not shrink to one (P1).
+        boolean shrank = forReplicas.size() == 1
+                && blockLookUps.isEmpty()
+                && request.entries().stream()
+                                .filter(entry -> !entry.isNotification())
+                                .count()
+                        > 1;
+        if (shrank) {
+            ask(envelope(JSON.valueToTree(0)).put("method", LATEST));
+        }
     }
 
     boolean has(Destination destination) {
@@ -86,6 +97,9 @@ final class SplitRequest {
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {
         ReplicaReplies local =
                 forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
+        if (local != null && local.replies().size() < forReplicas.size()) {
+            throw new RefusalException(Refusals.NO_REPLICA);
+        }
         boolean sends = steps.stream().anyMatch(SplitRequest::isSend);
         ResponseBody body = new ResponseBody(local, memory);
         // A sender's transactions must reach the node in the order of their nonces.

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
@@ -29,6 +31,8 @@ final class UpstreamNode implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(UpstreamNode.class);
     private static final int MAX_CALLS_AT_ONCE = 64;
+    private static final Set<Integer> UNREADABLE = Set.of(-32700, -32600);
+    private static final int OK = 200;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int LIMIT_EXCEEDED = -32005;
     static final int TOO_LARGE = -32003;
@@ -94,7 +98,9 @@ final class UpstreamNode implements AutoCloseable {
     }
 
     private NodeReply reply(RpcResponse response, int place) {
-        JsonNode reply = response.replies().get(place);
+        JsonNode reply = response.replies().isEmpty()
+                ? unreadable(response)
+                : response.replies().get(place);
         boolean limited = response.status() == TOO_MANY_REQUESTS
                 || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
         if (reply == null || limited) {
@@ -104,6 +110,16 @@ final class UpstreamNode implements AutoCloseable {
             LOG.info("the upstream node {} answers again", endpoint);
         }
         return new NodeReply(Optional.of(reply), true);
+    }
+
+    /** A node that cannot read a call gives its error with no id. */
+    private static @Nullable JsonNode unreadable(RpcResponse response) {
+        return response.errors().stream()
+                .filter(error -> response.status() == OK
+                        && UNREADABLE.contains(error.path("code").intValue(0)))
+                .findFirst()
+                .map(error -> JsonNodeFactory.instance.objectNode().set("error", error))
+                .orElse(null);
     }
 
     /** A node that does not say is taken for what it was before. */

@@ -199,6 +199,46 @@ class SplitRequestTest {
                 .isInstanceOf(RefusalException.class);
     }
 
+    /** They would let a lone call's result be of any size, in the name of a block at which the client's batch gets an error. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"%s|1", "[%s]|1", "[%s,5]|2", "[%1$s,%1$s]|2"})
+    void theReplicasGetALoneCallOnlyIfTheClientSentOne(String form, int expected) throws InterruptedException {
+        String call = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_getTransactionByHash\",\"params\":[]}";
+        SplitRequest request =
+                new SplitRequest(Request.parse(form.formatted(call).getBytes(UTF_8)));
+        try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
+            request.answer(
+                    (batch, _) -> {
+                        assertThat(JSON.readTree(batch)).hasSize(expected);
+                        return new ReplicaReplies(TIP, Collections.nCopies(expected, "{\"result\":1}".getBytes(UTF_8)));
+                    },
+                    new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
+                    memory);
+        }
+    }
+
+    @Test
+    void aCallThatIsTooDeepForTheReplicasBatchGetsTheirError() throws InterruptedException {
+        fromReplicas = ReplicaReplies.of(null, "{\"id\":null,\"error\":{\"code\":-32700}}".getBytes(UTF_8));
+
+        assertThat(answer(1, "eth_getTransactionByHash", "").at("/0/error/code").intValue())
+                .isEqualTo(-32700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"eth_estimateGas", "eth_call"})
+    void soDoesOneThatTheNodeCannotRead(String method) throws InterruptedException {
+        server.refusal = request -> request.toString().contains("unreadable")
+                ? new ScriptedServer.Refusal(200, Map.of("error", Map.of("code", -32600, "message", "Invalid request")))
+                : null;
+
+        assertThat(answer(1, method, "'unreadable'").at("/0/error/code").intValue())
+                .isEqualTo(-32600);
+        assertThat(named).isNull();
+    }
+
     /** By default reth proves only the state of its head, which may be past the tip. */
     @Test
     void aProofThatTheNodeIsTooFarAheadToGiveGetsItsErrorAndNoAdviceToRetry() throws InterruptedException {
