@@ -3,7 +3,7 @@ info:
   title: tipfleet
   version: '1'
   description: >-
-    The whole HTTP interface. Queries go to any gateway or replica, or to a balancer in front of them. Blocks go to a feed, and
+    The HTTP interface, but for the routes that only tipfleet import calls. Queries go to any gateway or replica, or to a balancer in front of them. Blocks go to a feed, and
     administration to any coordinator node. Hex is read in either case and written in lower case. Every GET on a
     gateway or replica also takes HEAD and OPTIONS. Later releases may add members to any object. docs/api.md explains the
     guarantees, and lists the errors that any request can get, such as those for its size or for an overloaded server.

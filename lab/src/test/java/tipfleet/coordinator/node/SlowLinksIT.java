@@ -26,6 +26,7 @@ import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.control.Seats;
+import tipfleet.testing.KnownIssue;
 
 /** Three real coordinator processes that reach each other only through proxies, which delay what passes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -107,13 +108,29 @@ class SlowLinksIT {
     @Test
     void soDoesOneWhoseDelayGrowsToJustUnderTheSilence() throws Exception {
         long term = fleet.term();
-        for (int millis = 100; millis <= 800; millis += 100) {
-            delayReplicasFrom(term, millis);
-            Thread.sleep(500);
-        }
+        raiseDelayFrom(term, 800);
 
         until("another leads", () -> fleet.term() > term);
         fleet.advance();
+    }
+
+    /** The replicas then fall silent only for moments, which the count of them seldom sees twice in a row. */
+    @Test
+    void butADelayJustOverTwoRenewalsMayNot() throws Exception {
+        long term = fleet.term();
+        raiseDelayFrom(term, 640);
+        Thread.sleep(8000);
+        long laterTerm = fleet.term();
+        delayReplicasFrom(term, 0);
+
+        KnownIssue.mayShow(() -> assertThat(laterTerm).as("the term").isGreaterThan(term));
+    }
+
+    private void raiseDelayFrom(long term, int millis) throws InterruptedException {
+        for (int step = 1; step <= 8; step++) {
+            delayReplicasFrom(term, millis * step / 8);
+            Thread.sleep(500);
+        }
     }
 
     private void delayReplicasFrom(long term, int millis) {
