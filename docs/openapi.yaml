@@ -85,6 +85,7 @@ paths:
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transactions/{hash}:
@@ -137,6 +138,7 @@ paths:
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts:
@@ -192,6 +194,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/{block}/payments:
@@ -228,6 +231,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}/transactions/count:
@@ -264,7 +268,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
-        '413': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transfers:
@@ -287,6 +291,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/logs:
@@ -312,6 +317,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}/balances:
@@ -496,6 +502,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
     post:
       operationId: publishBlock
@@ -1024,12 +1031,19 @@ components:
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
     Absent:
-      description: At this tip there is no such thing (404), a fork took away the cursor's block (409), or the list is too long (413).
+      description: At this tip there is no such thing (404), or a fork took away the cursor's block (409).
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Absence'}}}
+    TooMuch:
+      description: Ask for less, as the message says. `too_many_assets` names its block. `too_slow` depends on time, and names none.
+      headers:
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Excess'}}}
     Rejected:
       description: The request is wrong, and the message says how. It names no block.
       content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
@@ -1368,6 +1382,12 @@ components:
     Absence:
       type: object
       required: [block, error]
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        error: {$ref: '#/components/schemas/Error'}
+    Excess:
+      type: object
+      required: [error]
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         error: {$ref: '#/components/schemas/Error'}

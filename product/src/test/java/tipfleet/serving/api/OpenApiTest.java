@@ -30,6 +30,7 @@ import tipfleet.serving.query.AssetsRead;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.Cursor;
 import tipfleet.serving.query.Cursor.ListName;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.PageRead;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -147,6 +148,16 @@ class OpenApiTest {
         }
 
         replica.gate.mode = Mode.CONFIRM;
+        replica.gate.moveTo(A7, A8, WITH_LOGS).duringRead = () -> {
+            throw new OutOfTimeException(null);
+        };
+        for (String target : targets) {
+            if (Router.route(HttpMethod.GET, target) instanceof Route.Query<?> query
+                    && query.read() instanceof PageRead<?>) {
+                api.check("GET", target, replica.get(target));
+            }
+        }
+
         Transaction airdrop = A7.transactions()
                 .getFirst()
                 .withTransfers(IntStream.rangeClosed(0, AssetsRead.MOST_ASSETS)
