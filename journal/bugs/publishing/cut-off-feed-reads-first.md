@@ -9,4 +9,7 @@ That alone left 1.7 s, since the server read the rest for a client that looks fo
 
 **Cost.** One more round trip to the leader for a large post whose parent is unknown or provisional. A slow client may see a reset in place of the 503. A request with several blocks, or JSON with those members at its end, is still read whole.
 
+**Still open.** A second model split a burst with sorted keys, which put `accounts` first. It also did so with a small block: a late answer to a heartbeat from before the cut passes for touch, and the registration then waits 3 s.
+Refusing every large body unread would mend the first, but hide its fork from the leader. The second needs answers that name their heartbeat. Neither was tried. `FeedNodeTest` has an expected failure for each, after the test below.
+
 **Test.** `FeedNodeTest.itRefusesALargeBlockAtItsFirstBytesAndStillOffersItsFork`.

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -1289,27 +1290,68 @@ class FeedNodeTest {
         feed.close();
         coordinator.cutOff = true;
         launchFeed("feed", archive);
+
+        String answer = binary
+                ? answerToStartOf(BinaryBlock.toBytes(rival), BinaryBlock.MEDIA_TYPE)
+                : answerToStartOf(json(rival), "application/json");
+
+        assertThat(answer).startsWith("HTTP/1.1 503");
+        coordinator.elect();
+
+        awaitOffers(rival);
+    }
+
+    @Test
+    void soItDoesIfTheBlocksMembersAreSorted() throws Exception {
+        feed.close();
+        coordinator.cutOff = true;
+        launchFeed("feed", archive);
+
+        String answer = answerToStartOf(
+                ("{\"accounts\":[" + " ".repeat(PostReader.PEEK_BYTES)).getBytes(UTF_8), "application/json");
+
+        KnownIssue.shows(() -> assertThat(answer).startsWith("HTTP/1.1 503"));
+    }
+
+    /** To the feed, this is the same as a late answer to a heartbeat from before the cut. */
+    @Test
+    void aFeedThatLosesTouchJustAfterItHeardTheLeaderRefusesABurstsBlockWithinThePause() throws Exception {
+        serve(3);
+        Block half = blocks.child(first, 1);
+        client.publish(half, PostTerms.PLAIN);
+        Block next = blocks.child(half, 1);
+        coordinator.losesAnswers = true;
+        Future<Receipt> post = inBackground(() -> client.publish(next, PostTerms.PLAIN));
+        await().atMost(EVENTUALLY).until(() -> coordinator.chain().known(next.hash()) != null);
+        coordinator.cutOff = true;
+        long cutNanos = System.nanoTime();
+
+        assertThatThrownBy(post::get).hasMessageContaining("coordinator_away");
+
+        Duration taken = Duration.ofNanos(System.nanoTime() - cutNanos);
+        KnownIssue.mayShow(() -> assertThat(taken).isLessThan(Duration.ofMillis(1_500)));
+    }
+
+    /** Empty unless the feed answers and hangs up while the rest of the body is awaited. */
+    private String answerToStartOf(byte[] body, String type) throws IOException {
         String head = String.join(
                 "\r\n",
                 "POST /v1/blocks HTTP/1.1",
                 "Host: feed",
                 "Authorization: Bearer " + network.credentials().secret(),
-                "Content-Type: " + (binary ? BinaryBlock.MEDIA_TYPE : "application/json"),
+                "Content-Type: " + type,
                 "Transfer-Encoding: chunked",
                 "",
                 Integer.toHexString(PostReader.PEEK_BYTES + 1),
                 "");
-
         try (Socket post = new Socket(url.getHost(), url.getPort())) {
             post.setSoTimeout(5_000);
             post.getOutputStream().write(head.getBytes(UTF_8));
-            post.getOutputStream()
-                    .write(Arrays.copyOf(binary ? BinaryBlock.toBytes(rival) : json(rival), PostReader.PEEK_BYTES));
-            assertThat(post.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 503");
+            post.getOutputStream().write(Arrays.copyOf(body, PostReader.PEEK_BYTES));
+            return new String(post.getInputStream().readAllBytes(), UTF_8);
+        } catch (SocketTimeoutException e) {
+            return "";
         }
-        coordinator.elect();
-
-        awaitOffers(rival);
     }
 
     @Test

@@ -722,6 +722,28 @@ class CoordinatorTest implements Effects {
         endsAfter(1_500 * MILLISECOND, rival, feed);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveredCoordinatorWaitsForTheFeedOfABurstThatIsStillDown(boolean fromTheChainAlone) {
+        beginBurst();
+        ReplicatedState recovered = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+        log.forEach(recovered::apply);
+        coordinator.restore(
+                fromTheChainAlone ? ReplicatedState.Snapshot.of(chain(), List.of()) : recovered.snapshot(), now);
+        term = Terms.of(2, 1);
+        coordinator.elected(term);
+        settle();
+        storeRecord();
+
+        beat(11 * SECOND, IDLE, otherFeed());
+
+        BlockInfo then = chain().head().block();
+        if (fromTheChainAlone) {
+            KnownIssue.shows(() -> assertThat(then).isEqualTo(head));
+        }
+        assertThat(then).isEqualTo(head);
+    }
+
     @Test
     void every202StartsThePauseAgain() {
         BlockInfo rival = beginBurst();
