@@ -119,3 +119,18 @@ Each is one run on seven cores, with three one-core replicas of 90 links.
   The tip stood for at most 3.9 s. Replicas were benched 22 times, one of them 18 times.
 
 In two of three later surges at 840 requests a second, the gateways and clients filled their four cores, and 27 and 1,511 replies took over 2 s.
+
+## The runs for release 0.8.0
+
+The scripts that first showed these bugs ran with the full compiler, on seven cores of a shared machine. Every run passed. The first of each was before [the fix for backlogs](bugs/serving/backlog-starves-queries.md), and no script ran three times on one commit.
+
+| Script | Runs | Of its control | Remarks |
+| --- | --- | --- | --- |
+| A surge, with 90 links | 3 | 2 | In one, a build shared the cores, and 27 replies took over 2 s. The script judges only the time after the surge |
+| Two of three replicas restart | 3 | 2 | |
+| Clients flood a replica with a quarter of a core | 3 | 3 | It left and came back once in two of the runs, and refused nothing for that. In the first two it answered 2 and 8 requests a second, and 4,800 and 305 attempts had no reply in 3 s |
+| Replicas cannot reach one of two feeds | 3 | 1 | |
+| A coordinator node restarts while two zones are cut apart | 3 | 1 | |
+
+One more run, before that fix, had blocks of 25 MB with a fork at a quarter of them, 90 links and 600 requests a second. In 45 s no request failed and no replica was benched.
+The tip stood for up to 7.4 s. The longest fork had seven blocks, and one replica held it 1.6 s after it became the head. In 15 s at three times the load, 3.2% failed, no reply took over 2 s, and the tip stood for up to 4.0 s.

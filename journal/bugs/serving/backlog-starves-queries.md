@@ -23,4 +23,6 @@ In the run that failed 11%, the cores of the gateways and clients were nearly fu
 
 **What stays.** Until it has gained two blocks, a replica cannot tell a backlog from a ledger that outruns it, and gives imports the core. If it waited to see, a surge would hold the tip for that much longer.
 
+A model that read the fix found that the peak is forgotten only when nothing is missing. So a backlog that grows again pauses no link until it is back at the peak, less two blocks and one for each 5 s since. Lagging links and a stall of 3 s still do. No run has shown that.
+
 **Tests.** `ImportStateTest`. `replicaIsNotLateAsItBeginsToGain` is expected to fail.
