@@ -25,4 +25,4 @@ In the run that failed 11%, the cores of the gateways and clients were nearly fu
 
 A model that read the fix found that the peak is forgotten only when nothing is missing. So a backlog that grows again pauses no link until it is back at the peak, less two blocks and one for each 5 s since. Lagging links and a stall of 3 s still do. No run has shown that.
 
-**Tests.** `ImportStateTest`. `replicaIsNotLateAsItBeginsToGain` is expected to fail.
+**Tests.** `ImportStateTest`. `replicaIsNotLateAsItBeginsToGain` and `replicaIsLateOnceItsBacklogGrowsAgain` are expected to fail.

@@ -85,6 +85,19 @@ class ImportStateTest {
     }
 
     @Test
+    void replicaIsLateOnceItsBacklogGrowsAgain() {
+        imports.setLacking(Lack.HEAD, true);
+        miss(IntStream.range(0, 40));
+        nowNanos += 10 * SECOND;
+        miss(IntStream.range(38, 40));
+        nowNanos += 10 * SECOND;
+
+        miss(IntStream.range(39, 59));
+
+        KnownIssue.shows(() -> assertThat(imports.state()).isEqualTo(ImportState.LATE));
+    }
+
+    @Test
     void backlogThatHasEndedExcusesNoLaterBlock() {
         miss(IntStream.range(0, 20));
         miss(IntStream.empty());
