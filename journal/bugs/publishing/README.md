@@ -97,3 +97,4 @@
 - [Each deep post with one mark looked up the settled blocks below it again](marked-deep-posts-repeat-look-ups.md)
 - [A cut-off feed read a whole block before it refused it, and split a burst](cut-off-feed-reads-first.md)
 - [A recovery from a replica's chain forgets which feeds a burst waits for](recovery-forgets-burst-feeds.md)
+- [A shallow fork back to blocks that a rewind had left needs an operator](shallow-return-needs-rewind.md)

@@ -4,7 +4,7 @@ Left open by [an earlier fix](return-lowers-marks.md), and shown by a test on re
 
 **Cause.** The chain keeps only the last 64 changes of marks at heights that need an operator.
 
-**Fix, in part.** A rewind's plan, which stays in the archive, has the changes that were known of the blocks that it gives up. The chain names the last 16 plans, and a feed reads them when a branch has served blocks.
+**Fix, in part.** A rewind's plan, which stays in the archive, has the changes that were known of the blocks that it gives up. The chain names the last 16 plans, and a feed reads them when a branch has served blocks. The first version passed over a plan that had only its spare left, as another model showed.
 
 **Still open.** A change that was forgotten before its branch was left is in no plan. Nor is one on a branch that lost a shallow fork, and backups have no plans. The marks are then too low, never too high, until the next post that gives them. We weighed three ways to close that, and built none.
 

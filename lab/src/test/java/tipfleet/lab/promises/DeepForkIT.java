@@ -182,6 +182,10 @@ class DeepForkIT {
         Block taken = grow(shared, 27);
         publish(shared, taken);
         finalizeMany(taken);
+        try (Stream<Path> plans = Files.list(fleet.directory().resolve("archive/rewinds/1"))) {
+            // Its spare stays.
+            Files.delete(plans.sorted().findFirst().orElseThrow());
+        }
 
         rewindPastFinalized(shared, ledger.after(marked));
 
@@ -200,6 +204,18 @@ class DeepForkIT {
 
         String safe = safeBlock();
         KnownIssue.shows(() -> assertThat(safe).isEqualTo(marked.parent().hash()));
+    }
+
+    @Test
+    void publishTakesAShallowForkBackToBlocksThatARewindOnceLeft() throws Exception {
+        Block shared = beginAtLevelTwo();
+        Block left = fleet.publishBranch(ledger, shared, 25);
+        publish(shared, grow(shared, 26));
+        returnByRewind(ledger.after(left.ancestor(3)));
+
+        Launcher.Result result = tryPublish(left.ancestor(3), ledger.after(left));
+
+        KnownIssue.shows(() -> assertThat(result.err()).doesNotContain("needs an operator"));
     }
 
     private Block beginAtLevelTwo() throws IOException {

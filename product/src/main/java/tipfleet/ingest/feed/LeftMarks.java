@@ -26,7 +26,7 @@ final class LeftMarks {
         List<ServedMarks.Change> older = new ArrayList<>();
         for (Hash plan : known.plans()) {
             if (!read.containsKey(plan)) {
-                read.put(plan, plans.has(plan) ? plans.get(plan).leftMarks() : List.of());
+                read.put(plan, plans.hasAnyCopy(plan) ? plans.get(plan).leftMarks() : List.of());
             }
             older.addAll(read.getOrDefault(plan, List.of()));
         }
