@@ -78,7 +78,7 @@
 - [The warning of a waiting fork was missed, or false](fork-warning-missed-or-false.md)
 - [Under a permit, posts sent ahead were slow, and then refused for good](deep-posts-ahead-are-refused.md)
 - [`publish` could post a second starting state](publish-takes-second-state.md)
-- [`publish` can post a second starting state (open)](publish-takes-second-state.md)
+- [`publish` can post a second starting state](publish-takes-second-state.md)
 - [A repeat made up for a refused block, and split its burst](repeat-forgives-refusal.md)
 - [A burst was split when its blocks shared requests](shared-request-splits-burst.md)
 - [A feed that could take no post vouched for the publisher's silence](deaf-feed-vouches-for-silence.md)

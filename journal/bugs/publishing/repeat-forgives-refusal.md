@@ -11,4 +11,4 @@ If a post's parent is unknown or provisional, the feed asks the leader at once, 
 
 **Cost.** A shorter fork waits up to 10 s after any `feed_busy`. In an election, a post of a burst, or one that is ahead of its parent, gets 503, where it used to wait.
 
-**Tests.** `BurstModel`, `ArrivalsTest`, `CoordinatorTest.noRepeatAnswersTheRefusalOfAHigherBlockThoughItsFeedHasDied` and `FeedNodeTest.aFeedThatHasMissedABurstRefusesWithoutWaitingForALeader`.
+**Tests.** `BurstModel`, `ArrivalsTest`, `CoordinatorTest.noRepeatAnswersTheRefusalOfAHigherBlockThoughItsFeedHasDied` and `FeedNodeTest.aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause`.

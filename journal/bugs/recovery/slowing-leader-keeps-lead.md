@@ -13,6 +13,7 @@ So the replica counted as reached for 0.6 s more, though the leader found it sil
 **Still open.** A model that tested this fix found that it does not help at 0.66 s: 9 to 11% of queries were refused. At 0.72 s the leader handed over.
 Just above 0.6 s a replica is silent for about 60 ms at a time. That removes it from the fleet, but the hand-over needs a low reach in two hellos in a row.
 Two mends were considered, and neither was built. Counting a replica as unreached for a second after each lapse would also count every replica after an election, so each new leader would hand over.
-A shorter limit than the leader's own would move the lead whenever most replicas pause for 0.4 s. `SlowLinksIT.butADelayJustOverTwoRenewalsMayNot` shows the case.
+A shorter limit than the leader's own would move the lead whenever most replicas pause for 0.4 s.
+A test at 0.8 s failed without the fix and passed twice with it. On a busy machine it then saw no hand-over for a minute, and the logs did not say why. So the issue is listed up to 0.9 s, and that test may fail.
 
-**Test.** `SlowLinksIT.soDoesOneWhoseDelayGrowsToJustUnderTheSilence`, which failed without the fix. In the tester's script, none of 199 queries was refused afterwards.
+**Tests.** `ReachableReplicasTest.aReplicaIsReachedOnlyWhileItIsNotSilent` has the rule, and `SlowLinksIT.butOneWhoseDelayGrowsToJustUnderTheSilenceMayNot` what is left. In the script that showed it, none of 199 queries was refused afterwards.

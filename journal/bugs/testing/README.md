@@ -10,3 +10,4 @@
 - [Tests of recovery had been loosened to fit the rule of 0.5.0](recovery-tests-loosened.md)
 - [The status page's test failed now and then, since the browser hung](status-page-test-hangs.md)
 - [The suite failed now and then because another socket took a test server's port](tests-lose-their-port.md)
+- [A test of a crashed import sometimes saw no crash](crash-point-counts-heartbeats.md)

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,21 +121,30 @@ class BulkImportTest extends ImportFixture {
     void aRepeatGoesOnWhereACrashStoppedIt(int percentDone) throws IOException {
         Path file = file("a", lines(0, 300));
         FakeObjectStore whole = markedArchive();
-        run(whole, file);
+        AtomicLong steps = new AtomicLong();
+        run(crashingAt(Long.MAX_VALUE, whole, steps), file);
 
-        long crashAt = whole.writes() * percentDone / 100;
-        ObjectStore crashing = (ObjectStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    if (archive.writes() >= crashAt) {
-                        throw new IllegalStateException("the crash");
-                    }
-                    return method.invoke(archive, arguments);
-                });
+        ObjectStore crashing = crashingAt(steps.get() * percentDone / 100, archive, new AtomicLong());
         assertThatThrownBy(() -> run(crashing, file)).hasMessage("the crash");
         run(archive, file);
 
         assertThat(archive.writes()).isLessThan(whole.writes() * 3 / 2);
         assertSameAsAPlainImport();
+    }
+
+    /** A step is any write but a heartbeat, since the number of those depends on the machine's speed. */
+    private static ObjectStore crashingAt(long lastStep, ObjectStore store, AtomicLong steps) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                store.getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (steps.get() >= lastStep) {
+                        throw new IllegalStateException("the crash");
+                    }
+                    if (method.getName().startsWith("put")
+                            && !Thread.currentThread().getName().equals("heartbeat")) {
+                        steps.incrementAndGet();
+                    }
+                    return method.invoke(store, arguments);
+                });
     }
 
     @Test

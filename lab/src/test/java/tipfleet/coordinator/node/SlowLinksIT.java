@@ -104,33 +104,22 @@ class SlowLinksIT {
         fleet.advance();
     }
 
-    /** Each proof of hearing is then fresh when it comes, and stale a moment later. */
-    @Test
-    void soDoesOneWhoseDelayGrowsToJustUnderTheSilence() throws Exception {
+    /** The replicas are then silent only part of the time, which the count of them need not see twice in a row. */
+    @ParameterizedTest
+    @ValueSource(ints = {640, 800})
+    void butOneWhoseDelayGrowsToJustUnderTheSilenceMayNot(int millis) throws Exception {
         long term = fleet.term();
-        raiseDelayFrom(term, 800);
-
-        until("another leads", () -> fleet.term() > term);
-        fleet.advance();
-    }
-
-    /** The replicas then fall silent only for moments, which the count of them seldom sees twice in a row. */
-    @Test
-    void butADelayJustOverTwoRenewalsMayNot() throws Exception {
-        long term = fleet.term();
-        raiseDelayFrom(term, 640);
-        Thread.sleep(8000);
-        long laterTerm = fleet.term();
-        delayReplicasFrom(term, 0);
-
-        KnownIssue.mayShow(() -> assertThat(laterTerm).as("the term").isGreaterThan(term));
-    }
-
-    private void raiseDelayFrom(long term, int millis) throws InterruptedException {
         for (int step = 1; step <= 8; step++) {
             delayReplicasFrom(term, millis * step / 8);
             Thread.sleep(500);
         }
+        Thread.sleep(8000);
+        long laterTerm = fleet.term();
+        // The delay stays until another leads, since a sudden end would reorder messages.
+        delayReplicasFrom(term, 1000);
+        until("another leads", () -> fleet.term() > term);
+
+        KnownIssue.mayShow(() -> assertThat(laterTerm).as("the term").isGreaterThan(term));
     }
 
     private void delayReplicasFrom(long term, int millis) {

@@ -54,6 +54,7 @@ import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
@@ -1268,7 +1269,7 @@ class FeedNodeTest {
 
     @ParameterizedTest
     @CsvSource({"'', false", "?head=true, false", "?wait=tip, false", "'', true"})
-    void aFeedThatHasMissedABurstRefusesWithoutWaitingForALeader(String query, boolean sawItBegin) throws Exception {
+    void aFeedThatHasMissedABurstSendsItsPublisherOnWithinThePause(String query, boolean sawItBegin) throws Exception {
         client.publish(blocks.child(first, 1));
         Block unheard = blocks.child(first, 1);
         if (sawItBegin) {
@@ -1279,7 +1280,7 @@ class FeedNodeTest {
                 .until(() ->
                         catchThrowable(() -> api.get(url.resolve("/health/ready"), Map.class, EVENTUALLY)) != null);
 
-        assertThat(retryableCodeWithin(Registrar.PATIENCE, blocks.child(unheard, 1), query))
+        assertThat(retryableCodeWithin(Duration.ofNanos(Timing.BRANCH_PAUSE), blocks.child(unheard, 1), query))
                 .isEqualTo("coordinator_away");
     }
 

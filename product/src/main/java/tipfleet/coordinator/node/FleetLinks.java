@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.message.FromFeed;
@@ -167,11 +166,9 @@ final class FleetLinks {
                 host.post(now -> coordinator.fromReplica(connection, message, now));
                 return;
             }
-            // A renewal counts from when a quick path would have brought it, so a replica that the leader finds silent
-            // is not reached.
             if (message instanceof ToCoordinator.Renewal renewal) {
-                long dueAt = Math.min(MonotonicClock.nanos(), renewal.heardStamp() + Timing.RENEWAL_INTERVAL);
-                connection.heardAt.accumulateAndGet(dueAt, Math::max);
+                connection.heardAt.accumulateAndGet(
+                        ReachableReplicas.countsFrom(MonotonicClock.nanos(), renewal.heardStamp()), Math::max);
             }
             if (connection.unread.getAndSet(message) == null) {
                 host.post(now -> coordinator.fromReplica(

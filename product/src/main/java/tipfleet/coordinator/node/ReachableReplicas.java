@@ -36,6 +36,11 @@ final class ReachableReplicas {
         this.heardSince = heardSince;
     }
 
+    /** A renewal counts from when a quick path would have brought it, so a replica that the leader finds silent is not reached. */
+    static long countsFrom(long arrived, long heardStamp) {
+        return Math.min(arrived, heardStamp + Timing.RENEWAL_INTERVAL);
+    }
+
     int size() {
         return Math.min(openLinks.getAsInt(), stillHeard);
     }

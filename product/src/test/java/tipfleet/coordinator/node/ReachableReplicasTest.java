@@ -1,9 +1,12 @@
 package tipfleet.coordinator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReachableReplicasTest {
     private int renewing = 10;
@@ -28,6 +31,21 @@ class ReachableReplicasTest {
             pass(true, second == 0 ? 4 : 1);
             assertThat(reachable.size()).isEqualTo(10);
         }
+    }
+
+    /** Each renewal is fresh when it comes, but with the longer delay its replica is silent 100 ms later. */
+    @ParameterizedTest
+    @CsvSource({"300, 10", "800, 0"})
+    void aReplicaIsReachedOnlyWhileItIsNotSilent(int proofAgeMillis, int reached) {
+        var leader = new ReachableReplicas(() -> links, since -> {
+            long arrived = now - 200 * MILLISECOND;
+            return ReachableReplicas.countsFrom(arrived, arrived - proofAgeMillis * MILLISECOND) >= since ? links : 0;
+        });
+        for (; now < 2 * SECOND; now += ReachableReplicas.LOOK_INTERVAL) {
+            leader.look(true, now);
+        }
+
+        assertThat(leader.size()).isEqualTo(reached);
     }
 
     @Test

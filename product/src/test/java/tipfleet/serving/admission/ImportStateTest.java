@@ -35,6 +35,15 @@ class ImportStateTest {
     }
 
     @Test
+    void orIfItIsOverloaded() {
+        miss(IntStream.of(1));
+        imports.setLacking(Lack.TIP, true);
+        imports.overloaded(nowNanos);
+
+        assertThat(imports.state()).isEqualTo(ImportState.LATE);
+    }
+
+    @Test
     void replicaIsLateIfAFastLedgerOutrunsIt() {
         imports.setLacking(Lack.HEAD, true);
         miss(IntStream.range(0, 20));

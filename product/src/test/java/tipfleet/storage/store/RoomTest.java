@@ -230,6 +230,7 @@ class RoomTest {
                 assertThat(e).hasMessageContaining("not sealed in the archive yet");
             }
 
+            assertThat(store.settledCount()).isBetween(1L, 99L);
             // The budget keeps 4 MiB for small files.
             long blockBytes = EncodedBlock.of(block).info().sizeBytes();
             assertThat(store.usage().unsealedBytes()).isBetween((2L << 20) - 2 * blockBytes, 2L << 20);
