@@ -90,6 +90,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [Lag on links](lag-on-links.md) | Gateways steer each window by its lag, to under one call if need be, and links ping and resend by their number. An overload now ends by itself. |
 | [The cost of the fixes](cost-of-the-fixes.md) | In calm, waits and tip lag are as in 0.7.0. One core may answer a tenth less. |
+| [The last check of 0.8.0](check-of-0.8.0.md) | A record of 201,991 answers under 73 faults broke no promise. New tests still found bugs. |
 | [The query port](query-port.md) | One queue for each connection keeps answers in order, and none uses a decision older than its request. Its lease check is **replaced** by [polls](polls.md). |
 | [Serving on one core](one-core-serving.md) | Direct JSON, a cache of pages and a tamed compiler took a request from 54 to 28 µs. |
 | [A request on one core](a-request-on-one-core.md) | Prefetching a batch's look-ups took a quarter off them. The kernel is half of a direct request, and huge answers still delay small ones. |
