@@ -14,8 +14,11 @@ public final class FeatureLevel {
     /** Release 0.8.0. */
     public static final int TWO = 2;
 
+    /** Release 0.9.0. */
+    public static final int THREE = 3;
+
     /** The highest that this release can work at. */
-    public static final int SUPPORTED = TWO;
+    public static final int SUPPORTED = THREE;
 
     private FeatureLevel() {}
 }
