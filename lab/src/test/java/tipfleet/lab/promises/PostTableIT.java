@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.protocol.chain.FeatureLevel;
 
 /** One table of posts and results, which must hold whether a fork is within the window or needs a rewind, and through any feeds. */
 @Tag("long")
@@ -40,7 +41,7 @@ class PostTableIT {
         fleet = new UpFleet(
                 folder.resolve("fleet"), "--ledger", "none", "--replicas", 1, "--coordinators", 1, "--feeds", 2);
         fleet.publishAndAwaitTip(LEDGER.first(7));
-        fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == 2);
+        fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == FeatureLevel.SUPPORTED);
     }
 
     @AfterAll

@@ -18,10 +18,10 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.storage.archive.ArchiveKeys;
 import tools.jackson.databind.JsonNode;
 
-/** Release 0.7.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
+/** Release 0.8.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
 @Tag("long")
 class RollingUpgradeIT {
-    private static final String RELEASE = "3f71bab7";
+    private static final String RELEASE = "4c771d62";
     private static final String HOME = Launcher.HOME.toString();
 
     /** Enough for a segment to be sealed while the two releases run together. */
@@ -39,7 +39,7 @@ class RollingUpgradeIT {
     static void buildTheRelease() throws Exception {
         String script = "git -C \"$0\" archive " + RELEASE + " | tar -x && ./tipfleet --version";
         Launcher.Result build = Launcher.run(new ProcessBuilder("sh", "-c", script, HOME).directory(released.toFile()));
-        assertThat(build.out()).as(build.err()).contains("0.7.0");
+        assertThat(build.out()).as(build.err()).contains("0.8.0");
     }
 
     /** The clients ask the one gateway, so that is replaced while they are not at work. */
@@ -72,7 +72,7 @@ class RollingUpgradeIT {
                 awaitTheRise();
                 tip = growAndFork(tip);
             } else {
-                assertThat(level()).as("beside the old gateway").isEqualTo(FeatureLevel.ONE);
+                assertThat(level()).as("beside the old gateway").isEqualTo(FeatureLevel.TWO);
             }
             CheckReport report = readers.stopAndCheck();
             assertThat(report.anyBroken()).as(report.toString()).isFalse();
@@ -83,7 +83,7 @@ class RollingUpgradeIT {
             new ArchiveFolder(fleet).awaitSealedHistory();
             UpFleet.eventually(
                     () -> Files.readString(directory.resolve("fleet/archive").resolve(ArchiveKeys.MARKER)),
-                    marker -> marker.startsWith("tipfleet archive 2"));
+                    marker -> marker.startsWith("tipfleet archive " + FeatureLevel.SUPPORTED));
             fleet.ids().forEach(fleet::kill);
             assertTheOldReleaseRefusesTheFolders();
             assertTheOldToolsRefuse(directory.resolve("fleet/archive"), tip, directory.resolve("copy"));
