@@ -361,6 +361,7 @@ paths:
           headers:
             Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
             Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+            Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
             Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
           content: {text/event-stream: {schema: {type: string}}}
         '400': {$ref: '#/components/responses/Rejected'}
@@ -398,6 +399,7 @@ paths:
           headers:
             Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
             Ledger-Epoch: {schema: {type: integer}}
+            Ledger-Token: {schema: {type: string}}
             Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
           content: {application/json: {schema: {$ref: '#/components/schemas/RpcReplies'}}}
         '204': {description: The request held only notifications.}
@@ -859,8 +861,8 @@ components:
     LedgerAfter:
       name: Ledger-After
       in: header
-      description: A Ledger-Block from any fleet of this ledger. The answer is from that block or a newer one, or is refused with ahead_of_tip.
-      schema: {type: string, pattern: '^[0-9]+:0[xX][0-9a-fA-F]{64}$'}
+      description: A Ledger-Token, or a Ledger-Block, from any fleet of this ledger. The answer is from that block or a newer one, or is refused with ahead_of_tip.
+      schema: {type: string}
     Block:
       name: block
       in: path
@@ -900,6 +902,7 @@ components:
   headers:
     LedgerBlock: {required: true, description: The tip that answered., schema: {$ref: '#/components/schemas/BlockText'}}
     LedgerEpoch: {required: true, description: Rises with each new tip., schema: {type: integer}}
+    LedgerToken: {required: true, description: Opaque. Send it as Ledger-After to keep your order between fleets., schema: {type: string}}
     LedgerLost: {description: Sent while the ledger has left the branch that the fleet serves., schema: {type: string, enum: ['true']}}
     ETag: {required: true, description: The tip's hash., schema: {type: string, pattern: '^"0x[0-9a-f]{64}"$'}}
 
@@ -909,6 +912,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeaderAnswer'}}}
@@ -917,6 +921,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeaderPageAnswer'}}}
@@ -925,6 +930,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TransactionAnswer'}}}
@@ -933,6 +939,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TransactionPageAnswer'}}}
@@ -941,6 +948,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptAnswer'}}}
@@ -949,6 +957,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/LogPageAnswer'}}}
@@ -957,6 +966,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/AccountAnswer'}}}
@@ -965,6 +975,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/AccountListAnswer'}}}
@@ -973,6 +984,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {description: The tip's hash., schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/PaymentListAnswer'}}}
@@ -981,6 +993,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HistoryCountAnswer'}}}
@@ -989,6 +1002,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeldAssetPageAnswer'}}}
@@ -997,6 +1011,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/PlacedTransferPageAnswer'}}}
@@ -1005,6 +1020,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/PlacedLogPageAnswer'}}}
@@ -1013,6 +1029,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TokenBalanceListAnswer'}}}
@@ -1021,6 +1038,7 @@ components:
       headers:
         Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
         Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {anyOf: [{$ref: '#/components/schemas/EtherscanReply'}, {$ref: '#/components/schemas/RpcReply'}]}}}
     NotModified:
@@ -1028,6 +1046,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
     Absent:
@@ -1035,6 +1054,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Absence'}}}
     TooMuch:
@@ -1042,6 +1062,7 @@ components:
       headers:
         Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
         Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Excess'}}}
     Rejected:

@@ -51,7 +51,7 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
                 () -> false,
                 Map::of);
         try {
-            replication = new Replication(new Group(name, seats), host, this);
+            replication = new Replication(new Group(name, seats), host, () -> null, this);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.lab.promises.UpFleet.eventually;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -11,6 +12,7 @@ import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
-import tipfleet.testing.KnownIssue;
 
 /** Two fleets of one ledger. A client moves from east to west with {@code Ledger-After}. Each test leaves both at the ledger's head. */
 class RegionsIT {
@@ -67,8 +68,8 @@ class RegionsIT {
         for (String front : FRONTS) {
             assertThat(eventually(() -> rpc(front, seen), reply -> reply.status() == 200)
                             .header("Ledger-Block"))
-                    .isEqualTo(seen);
-            eventually(() -> "" + firstEventId(front, seen), id -> id.endsWith(seen));
+                    .isEqualTo(name(head));
+            eventually(() -> "" + firstEventId(front, seen), id -> id.endsWith(name(head)));
             eventually(() -> handshakeStatus(front, seen), status -> status == 101);
         }
     }
@@ -85,9 +86,10 @@ class RegionsIT {
 
         west.publishAndAwaitTip(head);
         assertAnswered(name(head), head);
-        extendBoth(16);
+        // The ledger could still return to it by a rewind.
+        extendBoth(17);
         assertRefused(abandoned);
-        extendBoth(1);
+        finalizeBoth(longer.height());
         assertAnswered(abandoned, head);
     }
 
@@ -95,11 +97,56 @@ class RegionsIT {
     void aClientThatHasNotMovedIsAnsweredAsSoonAsAForkHasTakenItsBlock() {
         Block abandoned = LEDGER.after(head);
         west.publishAndAwaitTip(abandoned);
+        String token = west.query("gateway-0", "/v1/tip").header("Ledger-Token");
         extendBoth(2);
 
-        Http reply = untilDecided("gateway-0", name(abandoned));
+        for (String front : FRONTS) {
+            assertThat(untilDecided(front, token).header("Ledger-Block")).isEqualTo(name(head));
+            eventually(() -> handshakeStatus(front, token), status -> status == 101);
+        }
+        assertRefused(name(abandoned));
+    }
 
-        KnownIssue.shows(() -> assertThat(reply.status()).isEqualTo(200));
+    @Test
+    void everyAnswerThatNamesABlockHasTheFleetsToken() {
+        String token = west.query("gateway-0", "/v1/tip").header("Ledger-Token");
+        List<String> paths = List.of(
+                "/v1/tip",
+                "/v1/blocks/999999",
+                "/v1/stream",
+                "/api?module=account&action=balance&address=0x" + "11".repeat(20),
+                "/api?module=proxy&action=eth_blockNumber");
+
+        assertThat(east.query("gateway-0", "/v1/tip").header("Ledger-Token")).isNotEqualTo(token);
+        for (String front : FRONTS) {
+            for (String path : paths) {
+                assertThat(eventually(() -> tokenInHeadOf(front, path), Optional::isPresent))
+                        .as(path)
+                        .contains(token);
+            }
+            assertThat(eventually(() -> rpc(front, token), reply -> reply.status() == 200)
+                            .header("Ledger-Token"))
+                    .isEqualTo(token);
+        }
+    }
+
+    /** The heads are A, B, A. The west is still at the first A when the client comes with the second. */
+    @Test
+    void aClientThatMovesWithATokenOfTheTipDoesNotGetTheRivalThatItHasLeft() {
+        Block rival = LEDGER.after(head);
+        head = LEDGER.after(head);
+        west.publishAndAwaitTip(head);
+        east.publishAndAwaitTip(rival);
+        String token = servedInTheEast(head);
+
+        for (String front : FRONTS) {
+            assertThat(untilDecided(front, token).header("Ledger-Token")).isEqualTo(token);
+            assertThat(untilDecided(front, name(head)).header("Ledger-Token")).isEqualTo(name(head));
+        }
+        west.publishAndAwaitTip(rival);
+        assertRefused(token);
+        extendBoth(1);
+        assertAnswered(token, head);
     }
 
     @Test
@@ -155,7 +202,7 @@ class RegionsIT {
 
     private static String servedInTheEast(Block block) {
         east.publishAndAwaitTip(block);
-        return east.query("gateway-0", "/v1/tip").header("Ledger-Block");
+        return east.query("gateway-0", "/v1/tip").header("Ledger-Token");
     }
 
     private static void assertRefused(String seen) {
@@ -183,6 +230,14 @@ class RegionsIT {
         return Http.send(request(front, "/rpc", seen)
                 .POST(HttpRequest.BodyPublishers.ofString(
                         "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}")));
+    }
+
+    private static Optional<String> tokenInHeadOf(String front, String path) throws IOException, InterruptedException {
+        HttpRequest request =
+                HttpRequest.newBuilder(west.url(front).resolve(path)).build();
+        HttpResponse<InputStream> response = Http.CLIENT.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        response.body().close();
+        return response.headers().firstValue("Ledger-Token");
     }
 
     private static String firstEventId(String front, String seen) throws IOException, InterruptedException {

@@ -96,7 +96,7 @@ final class CoordinatorHost implements Replication.Listener {
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning, counters.openLinks::sum);
         this.reachable = new ReachableReplicas(counters::workingReplicaLinks, counters::replicasHeardSince);
-        this.replication = new Replication(group, raft, this);
+        this.replication = new Replication(group, raft, network.fleet()::id, this);
         this.polls = polls;
 
         polls.onResult(this::polled);

@@ -3,6 +3,7 @@ package tipfleet.coordinator.node;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.LogListener;
@@ -18,6 +19,7 @@ import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.poll.PollAnswer;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.os.FleetId;
 
 /**
  * The replicated log in the coordinator's own types. Its methods are safe for any thread.
@@ -33,11 +35,15 @@ public final class Replication {
         void restore(ReplicatedState.Snapshot snapshot);
     }
 
+    private final Supplier<@Nullable FleetId> fleet;
     private final Listener listener;
     private final RaftMember member;
     private volatile @Nullable PollAnswer pollAnswer;
 
-    public Replication(Group group, RaftMember.Host host, Listener listener) throws IOException {
+    /** @param fleet gives null until this node has learnt its fleet's id, which it does before it links to any other */
+    public Replication(Group group, RaftMember.Host host, Supplier<@Nullable FleetId> fleet, Listener listener)
+            throws IOException {
+        this.fleet = fleet;
         this.listener = listener;
         this.member = new RaftMember(group, host, new Applier(), listener, new StateEncoding());
     }
@@ -123,7 +129,9 @@ public final class Replication {
         }
 
         private void updatePollAnswer() {
-            TipId started = state.shown();
+            TipId shown = state.shown();
+            FleetId id = fleet.get();
+            TipId started = shown == null || id == null ? shown : shown.issuedBy(id.bits(), state.chain());
             boolean speaks = started != null && caughtUpIn != null && started.generation() == caughtUpIn;
             PollAnswer answer = started != null && speaks ? new PollAnswer(started, startNumbers) : null;
             if (!Objects.equals(answer, pollAnswer)) {

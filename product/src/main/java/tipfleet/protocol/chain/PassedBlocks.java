@@ -20,9 +20,4 @@ public final class PassedBlocks {
         Long finalized = tip.finality().finalized();
         return height <= (finalized == null ? tip.block().height() - RewindRules.MAX_UNATTENDED_DEPTH : finalized);
     }
-
-    /** Whether a block that this fleet has abandoned at that height is too low to return to, other than by a rewind. */
-    public static boolean isBeyondReturn(long height, Tip tip) {
-        return height <= tip.finalHeight();
-    }
 }

@@ -67,12 +67,15 @@ public final class PollServices {
             hash.w1(),
             hash.w2(),
             hash.w3(),
-            proof.spacingNanos()
+            proof.spacingNanos(),
+            tip.issuer()
         };
     }
 
     private static MergedProof readProof(long[] numbers) {
         Hash hash = new Hash(numbers[4], numbers[5], numbers[6], numbers[7]);
-        return new MergedProof(numbers[0], new TipId(numbers[1], numbers[2], numbers[3], hash), numbers[8]);
+        // Release 0.8.0 sends no issuer, and ignores one.
+        long issuer = numbers.length > 9 ? numbers[9] : TipId.NO_ISSUER;
+        return new MergedProof(numbers[0], new TipId(numbers[1], numbers[2], numbers[3], hash, issuer), numbers[8]);
     }
 }

@@ -8,6 +8,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.query.ChainView;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
@@ -78,11 +79,12 @@ public interface TipGate {
      * @param level the fleet's {@link FeatureLevel}
      * @param chain gives a chain that, together with the snapshot's store, knows every block that was served up to this tip. While
      *     the replica has none, it throws {@link RefusalException}
+     * @param issuer the {@link TipId#issuer} of this replica's last poll
      */
-    record Admitted(Tip tip, Snapshot snapshot, long highestHeight, int level, Supplier<Chain> chain)
+    record Admitted(Tip tip, Snapshot snapshot, long highestHeight, int level, Supplier<Chain> chain, long issuer)
             implements Admission, AutoCloseable {
         public Admitted(Tip tip, Snapshot snapshot) {
-            this(tip, snapshot, -1, FeatureLevel.SUPPORTED, () -> Chain.EMPTY);
+            this(tip, snapshot, -1, FeatureLevel.SUPPORTED, () -> Chain.EMPTY, TipId.NO_ISSUER);
         }
 
         /** A view for one request, with that request's budgets. */

@@ -51,7 +51,7 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
     }
 
     private static CallOutcome run(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
-        TipName tip = TipName.of(at.tip());
+        TipName tip = TipName.of(at);
         return switch (call.route()) {
             case Route.Query<?> query -> new CallOutcome(tip, query.answer(at.newView(), call.position(), bodies));
             case Route.Stream stream ->
@@ -82,10 +82,9 @@ record CallOutcome(@Nullable TipName tip, Answer answer) {
         BlockHeader first = block.height() == chain.firstHeight() - 1 ? chain.block(chain.firstHeight()) : null;
         boolean isAncestor =
                 first == null ? block.isOnChain(chain) : first.parent().equals(block.hash());
-        boolean isOld = PassedBlocks.isBeyondReturn(block.height(), at.tip());
-        if (isAncestor) {
-            return isOld ? Passed.FOR_GOOD : Passed.AT_THIS_TIP;
+        if (!isAncestor) {
+            return Passed.NOT_YET;
         }
-        return isOld && chain.hasSettled(block.hash()) ? Passed.FOR_GOOD : Passed.NOT_YET;
+        return block.height() <= at.tip().finalHeight() ? Passed.FOR_GOOD : Passed.AT_THIS_TIP;
     }
 }

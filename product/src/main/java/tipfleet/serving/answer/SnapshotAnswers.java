@@ -70,7 +70,7 @@ final class SnapshotAnswers {
         Answer answer =
                 isWorthCaching(call.route()) ? cache.get(admitted, AnswerKey.of((Route.Query<?>) call.route())) : null;
         if (answer != null) {
-            deliver(recipient, TipName.of(admitted.tip()), answer);
+            deliver(recipient, TipName.of(admitted), answer);
         } else if (call.body().length() > SHORT_BODY_BYTES) {
             offload(source.readers, call, admitted, recipient, deadlineNanos);
         } else {

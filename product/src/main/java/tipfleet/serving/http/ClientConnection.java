@@ -22,7 +22,6 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
-import tipfleet.serving.query.BlockName;
 
 /**
  * Takes one client's requests to the backend, several at a time, and sends their responses in order. Its event loop owns
@@ -398,7 +397,7 @@ final class ClientConnection {
                         request.body(),
                         pending.client(),
                         pending.deadline());
-                BlockName after = request.after();
+                LedgerToken after = request.after();
                 if (after == null || open != null) {
                     answer(call, pending);
                 } else {

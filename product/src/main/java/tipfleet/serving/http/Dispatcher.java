@@ -30,7 +30,6 @@ import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
-import tipfleet.serving.query.BlockName;
 
 /** One server's share of one event loop: its connections, their turns, and their memory. */
 final class Dispatcher {
@@ -124,14 +123,14 @@ final class Dispatcher {
         if (named != null && connection.isProxy) {
             channel.attr(FairBudget.CLIENT).set(TrustedProxies.clientNamed(named));
         }
-        BlockName after = RequestHeaders.ledgerAfterOf(request);
+        LedgerToken after = RequestHeaders.ledgerAfterOf(request);
         if (after == null || !connection.isIdle()) {
             handOver(connection, channel, request);
             return;
         }
         // An upgrade has no proof of the tip, without which a remembered verdict may be stale. This call gives it one.
-        Call proof =
-                Call.hasPassed(after, FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
+        Call proof = Call.hasPassed(
+                after.block(), FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
         ledgerAfter.answer(after, proof.client(), proof.deadline(), to -> backend.answer(proof, to), new Recipient() {
             @Override
             public boolean isWaiting() {

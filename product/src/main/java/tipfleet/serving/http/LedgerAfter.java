@@ -21,8 +21,8 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.query.BlockName;
 
 /**
- * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. A final block is
- * checked once in a generation. A newer one may leave the chain, so its check holds for one tip. One event loop owns it.
+ * Holds requests until the tip has passed the block that their {@code Ledger-After} header names. They are then answered like any other. The fleet's
+ * own token needs no check. Of the others, a final block is checked once in a generation. A newer one may leave the chain, so its check holds for one tip. One event loop owns it.
  */
 final class LedgerAfter {
     /** The message repeats the code, since JSON-RPC has only a number for that. */
@@ -37,17 +37,24 @@ final class LedgerAfter {
     /** An older verdict on one tip is likely to be out of date, and its request would then be answered twice. */
     private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** @param onlyAt null if it holds for every tip of that generation */
-    private record Verdict(long generation, @Nullable TipName onlyAt, long madeNanos) {}
+    /** @param forGood whether it holds for the later tips of that generation too */
+    private record Verdict(long generation, TipName at, boolean forGood, long madeNanos) {
+        boolean holdsAt(TipName tip, long tipsGeneration) {
+            return generation == tipsGeneration && (forGood ? tip.issuer() == at.issuer() : tip.equals(at));
+        }
+    }
 
     /** Each client has its own, so that none is refused because another has used up its share. */
-    private record Question(BlockName block, InetAddress client) {}
+    private record Question(LedgerToken token, InetAddress client) {}
 
     private final Backend backend;
     private final EventLoop loop;
     private final SequencedMap<BlockName, Verdict> passed = new LinkedHashMap<>();
     private final SequencedMap<Question, Check> checks = new LinkedHashMap<>();
+
+    /** The last that a check or a request has met. It shows which tokens are likely to be this fleet's own. */
     private @Nullable TipName lastTip;
+
     private boolean lookScheduled;
 
     LedgerAfter(Backend backend, EventLoop loop) {
@@ -57,12 +64,12 @@ final class LedgerAfter {
 
     /** Has {@code answerer} answer from that block or a newer one, or refuses. It may be asked more than once. */
     void answer(
-            BlockName block,
+            LedgerToken token,
             InetAddress client,
             CallDeadline deadline,
             Consumer<Recipient> answerer,
             Recipient recipient) {
-        new Request(new Question(block, client), deadline, answerer, recipient).begin();
+        new Request(new Question(token, client), deadline, answerer, recipient).begin();
     }
 
     /** One check watches for a new tip. The others are repeated only at one, so made-up blocks cost little more than other requests. */
@@ -79,7 +86,7 @@ final class LedgerAfter {
         }
     }
 
-    /** A verdict is used before the request's own proof has come, so the answer counts only if that proof is of the same generation, or tip. */
+    /** It goes ahead on what is remembered, before its own proof has come. So the answer counts only if that proof bears the memory out. */
     private final class Request implements Recipient {
         final Question question;
         final CallDeadline deadline;
@@ -96,10 +103,14 @@ final class LedgerAfter {
         }
 
         void begin() {
-            Verdict known = passed.get(question.block());
+            if (question.token().isOwnAt(lastTip)) {
+                passedBy(null);
+                return;
+            }
+            Verdict known = passed.get(question.token().block());
             if (known != null
                     && known.generation() == backend.generation()
-                    && (known.onlyAt() == null || loop.ticker().nanoTime() - known.madeNanos() < FRESH_NANOS)) {
+                    && (known.forGood() || loop.ticker().nanoTime() - known.madeNanos() < FRESH_NANOS)) {
                 passedBy(known);
                 return;
             }
@@ -110,7 +121,8 @@ final class LedgerAfter {
             }
         }
 
-        void passedBy(Verdict given) {
+        /** @param given null for the fleet's own token */
+        void passedBy(@Nullable Verdict given) {
             verdict = given;
             answerer.accept(this);
         }
@@ -129,11 +141,11 @@ final class LedgerAfter {
 
         @Override
         public boolean takes(TipName tip) {
-            Verdict used = Objects.requireNonNull(verdict);
-            if (used.generation() == backend.generation() && (used.onlyAt() == null || tip.equals(used.onlyAt()))) {
+            if (question.token().isOwnAt(tip) || (verdict != null && verdict.holdsAt(tip, backend.generation()))) {
                 return true;
             }
-            passed.remove(question.block(), used);
+            lastTip = tip;
+            passed.remove(question.token().block(), verdict);
             begin();
             return false;
         }
@@ -160,7 +172,8 @@ final class LedgerAfter {
         void ask() {
             asking = true;
             generation = backend.generation();
-            backend.answer(Call.hasPassed(question.block(), question.client(), requests.getFirst().deadline), this);
+            backend.answer(
+                    Call.hasPassed(question.token().block(), question.client(), requests.getFirst().deadline), this);
         }
 
         @Override
@@ -173,17 +186,20 @@ final class LedgerAfter {
             asking = false;
             tip = at;
             lastTip = at;
+            if (question.token().isOwnAt(at)) {
+                checks.remove(question);
+                requests.forEach(request -> request.passedBy(null));
+                return;
+            }
             Passed said = Passed.of(answer);
-            if (said == Passed.NOT_YET) {
+            if (at == null || said == Passed.NOT_YET) {
                 rest();
                 return;
             }
             checks.remove(question);
             Verdict verdict = new Verdict(
-                    generation,
-                    said == Passed.FOR_GOOD ? null : at,
-                    loop.ticker().nanoTime());
-            passed.putLast(question.block(), verdict);
+                    generation, at, said == Passed.FOR_GOOD, loop.ticker().nanoTime());
+            passed.putLast(question.token().block(), verdict);
             if (passed.size() > MOST_REMEMBERED) {
                 passed.pollFirstEntry();
             }

@@ -72,7 +72,7 @@ final class OrdinaryRequests {
         boolean wantsEvents = false;
         String encoding = null;
         String forwardedFor = null;
-        BlockName after = null;
+        LedgerToken after = null;
         while (!skip(END_OF_LINE)) {
             int nameStart = at;
             int nameEnd = skipName();
@@ -96,7 +96,7 @@ final class OrdinaryRequests {
             } else if (HttpHeaderNames.CONTENT_LENGTH.equals(name) && length < 0 && isLength(text(start, end))) {
                 length = Integer.parseInt(text(start, end));
             } else if (RequestHeaders.LEDGER_AFTER.equals(name) && after == null) {
-                after = BlockName.parse(text(start, end));
+                after = LedgerToken.parse(text(start, end));
                 if (after == null) {
                     return null;
                 }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.api.Route;
-import tipfleet.serving.query.BlockName;
 
 /**
  * An HTTP request that has arrived in full.
@@ -27,7 +26,7 @@ record ParsedRequest(
         @Nullable String known,
         boolean wantsEvents,
         @Nullable String acceptEncoding,
-        @Nullable BlockName after,
+        @Nullable LedgerToken after,
         @Nullable String forwardedFor,
         Bytes body) {
     /** The objects of a request with a short target and no body. */

@@ -155,7 +155,10 @@ final class RequestDecoder extends HttpRequestDecoder {
             reject(Route.Rejected.badRequest("an HTTP/1.1 request needs exactly one Host header"), out);
         } else if (request.headers().contains(RequestHeaders.LEDGER_AFTER)
                 && RequestHeaders.ledgerAfterOf(request) == null) {
-            reject(Route.Rejected.badRequest("Ledger-After: expected one block's height, a colon and its hash"), out);
+            reject(
+                    Route.Rejected.badRequest(
+                            "Ledger-After: expected one Ledger-Token, or a block's height, a colon and its hash"),
+                    out);
         } else if (upgrades.contains(RequestHeaders.upgradeOf(request))) {
             out.add(request);
             stop();

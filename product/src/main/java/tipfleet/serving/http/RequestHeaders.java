@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tipfleet.serving.query.BlockName;
 
 /**
  * Keeps only the headers that the decoder or the server reads. A limit in bytes alone would let 8 KB of tiny headers
@@ -82,8 +81,8 @@ final class RequestHeaders extends DefaultHttpHeaders {
     }
 
     /** Null if there is no such header, or if it is malformed. */
-    static @Nullable BlockName ledgerAfterOf(HttpRequest request) {
-        return BlockName.parse(String.join(",", request.headers().getAll(LEDGER_AFTER)));
+    static @Nullable LedgerToken ledgerAfterOf(HttpRequest request) {
+        return LedgerToken.parse(String.join(",", request.headers().getAll(LEDGER_AFTER)));
     }
 
     /** How many Host headers there were. */

@@ -83,6 +83,7 @@ final class Responses {
             }
         }
         ByteBuf head = begin(out, to, status).writeBytes(headers);
+        writeToken(to, tip, head);
         writeCost(to, answer.bytes().remaining(), head);
         end(out, to, status, answer.gzip() == null ? head : head.writeBytes(GZIP), answer.bytes());
     }
@@ -99,7 +100,7 @@ final class Responses {
         if (dialect != null) {
             write(out, to, Status.TOO_MANY_REQUESTS, lost ? UNNAMED_LOST : UNNAMED, dialect);
         } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
-            openHead(out, to, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false);
+            openHead(out, to, null, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false);
             streamEnd(out, refused);
         } else {
             write(out, to, Status.UNAVAILABLE, lost ? LOST : REFUSED, bodies.refusal(refused));
@@ -147,13 +148,14 @@ final class Responses {
 
     /** The head of an {@link OpenResponse}, which has no length. */
     void openHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip, boolean gzip) {
-        openHead(out, to, tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming, gzip);
+        openHead(out, to, tip, tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming, gzip);
     }
 
-    private void openHead(ResponseWriter out, PendingRequest to, byte[] naming, boolean gzip) {
+    private void openHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip, byte[] naming, boolean gzip) {
         ByteBuf head = begin(out, to, Status.OK)
                 .writeBytes(to.request.route() instanceof Route.Stream ? EVENTS : lines(JSON, NO_STORE))
                 .writeBytes(naming);
+        writeToken(to, tip, head);
         writeCost(to, 0, head);
         if (OpenResponse.isChunked(to.request)) {
             head.writeBytes(CHUNKED);
@@ -184,6 +186,19 @@ final class Responses {
         metrics.responded(to.request.route(), status, to.arrivedNanos);
         ByteBuf head = out.buffer().writeBytes(status.line).writeBytes(date());
         return to.last ? head.writeBytes(CLOSE) : head;
+    }
+
+    private void writeToken(PendingRequest to, @Nullable TipName tip, ByteBuf head) {
+        if (tip != null) {
+            TipHeaders headers = headersOf(tip);
+            LedgerToken sent = to.request.after();
+            LedgerToken token = sent == null ? headers.token : LedgerToken.of(tip, sent);
+            head.writeBytes(token.equals(headers.token) ? headers.tokenLine : lineOf(token));
+        }
+    }
+
+    private static byte[] lineOf(LedgerToken token) {
+        return lines("Ledger-Token: " + token);
     }
 
     /** Only a proxy meters its clients, so others are spared the bytes. */
@@ -227,6 +242,8 @@ final class Responses {
         final TipName tip;
         final boolean ledgerLost;
         final String entityTag;
+        final LedgerToken token;
+        final byte[] tokenLine;
         final byte[] naming;
         final byte[] tagged;
         final byte[] untagged;
@@ -239,6 +256,8 @@ final class Responses {
             String names = String.join(
                             "\r\n", "Ledger-Block: " + tip.block(), "Ledger-Epoch: " + tip.epoch(), ANY_ORIGIN, EXPOSE)
                     + (ledgerLost ? "\r\n" + LEDGER_LOST : "");
+            token = LedgerToken.of(tip, null);
+            tokenLine = lineOf(token);
             naming = lines(names);
             tagged = lines(JSON, NO_STORE, "ETag: " + entityTag, names);
             untagged = lines(JSON, NO_STORE, names);

@@ -60,6 +60,7 @@ final class Gate implements TipGate {
     private volatile boolean startedForRewind;
     private volatile long generation;
     private long highestHeight = -1;
+    private long issuer = TipId.NO_ISSUER;
 
     Gate(BlockStore store, Confirmer confirmer) {
         this.store = store;
@@ -144,8 +145,13 @@ final class Gate implements TipGate {
     /** Call it before any request is decided by that poll. */
     void polled(PollResult result) {
         TipId tip = result.tip();
-        if (tip != null) {
-            generation = tip.generation();
+        if (tip == null) {
+            return;
+        }
+        generation = tip.generation();
+        if (tip.issuer() != issuer) {
+            issuer = tip.issuer();
+            update(view.standing(), view.level());
         }
     }
 
@@ -172,7 +178,7 @@ final class Gate implements TipGate {
                     : null;
             pins.add(
                     kept != null
-                            ? new Admitted(tip, kept.snapshot(), kept.highestHeight(), level, wholeChain)
+                            ? new Admitted(tip, kept.snapshot(), kept.highestHeight(), level, wholeChain, issuer)
                             : pin(tip, level));
         }
         view = new View(standing, level, pins);
@@ -182,7 +188,7 @@ final class Gate implements TipGate {
     private @Nullable Admitted pin(Tip tip, int level) {
         highestHeight = Math.max(highestHeight, tip.block().height());
         Snapshot snapshot = store.pin(tip.block().hash(), tip.finality().past());
-        return snapshot == null ? null : new Admitted(tip, snapshot, highestHeight, level, wholeChain);
+        return snapshot == null ? null : new Admitted(tip, snapshot, highestHeight, level, wholeChain, issuer);
     }
 
     private Chain requireWholeChain() {

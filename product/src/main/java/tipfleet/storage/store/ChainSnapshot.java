@@ -135,11 +135,6 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
-    public boolean hasSettled(Hash hash) {
-        return keeper.window().entry(hash) != null || inRuns(hash) != null;
-    }
-
-    @Override
     public Bytes ethereum(BlockHeader block) {
         BlockFile file = reader(block);
         Bytes bundled = files.isStored(file.info()) ? null : sealed.members().member(file.info());

@@ -51,11 +51,6 @@ public interface Snapshot extends AutoCloseable {
         return block(hash);
     }
 
-    /** Whether this replica knows that block to be final, or to have been served and then abandoned. The same caution holds. */
-    default boolean hasSettled(Hash hash) {
-        return false;
-    }
-
     /** The {@code ethereum} member of a block on this chain. */
     Bytes ethereum(BlockHeader block);
 

@@ -361,7 +361,7 @@ class PeerLinksTest {
                         events.add(method.getName());
                         return method.getName().equals("reach") ? new Reach(0, false) : null;
                     });
-            member = new Replication(group, host, listener).member();
+            member = new Replication(group, host, () -> null, listener).member();
             origin = new MoveOrigin(register, member);
             listenAt(address);
         }

@@ -22,6 +22,7 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -62,7 +63,8 @@ public final class ManualGate implements TipGate {
 
     /** Keeps the tip. */
     public void setLevel(int next) {
-        current = new Admitted(current.tip(), current.snapshot(), current.highestHeight(), next, current.chain());
+        current = new Admitted(
+                current.tip(), current.snapshot(), current.highestHeight(), next, current.chain(), current.issuer());
         level = next;
     }
 
@@ -81,7 +83,12 @@ public final class ManualGate implements TipGate {
                 .orElseThrow();
         BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
         current = new Admitted(
-                new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot, highest, level, () -> known);
+                new Tip(snapshots.size(), block, chain[0].height(), marks),
+                snapshot,
+                highest,
+                level,
+                () -> known,
+                TipId.NO_ISSUER);
         return snapshot;
     }
 

@@ -20,6 +20,7 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import tipfleet.ingest.follow.ScriptedServer;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
@@ -40,6 +41,7 @@ class LedgerAfterTest implements Backend {
     private LedgerAfter order = new LedgerAfter(this, channel.eventLoop());
     private final List<String> outcomes = new CopyOnWriteArrayList<>();
     private long tip = 5;
+    private long issuer = 7;
     private int calls;
     private Passed onChain = Passed.FOR_GOOD;
     private Consumer<Recipient> answerer = _ -> outcomes.add("passed");
@@ -79,7 +81,7 @@ class LedgerAfterTest implements Backend {
     @Test
     void aBlockThatWasOnTheChainAMomentAgoIsCheckedAgainAtTheNextTip() {
         onChain = Passed.AT_THIS_TIP;
-        answerer = to -> to.answered(new TipName(tip, name(tip)), new Answer(Status.OK, ByteBuffer.allocate(0)));
+        answerFromTheTip();
         await(5);
         await(5);
         assertThat(calls).isOne();
@@ -91,6 +93,49 @@ class LedgerAfterTest implements Backend {
         pass(510);
 
         assertThat(outcomes).containsExactly("answered", "answered", "answered", "ahead_of_tip");
+    }
+
+    @Test
+    void ownTokensOfAbandonedBlocksPassAtOnceAndCostNoCallAfterTheFirst() {
+        answerFromTheTip();
+        for (int height = 6; height < 106; height++) {
+            await(new LedgerToken(name(height), issuer));
+        }
+
+        assertThat(outcomes).hasSize(100).containsOnly("answered");
+        assertThat(calls).isOne();
+    }
+
+    @Test
+    void anOwnTokenDoesNotLetAnotherFleetsTokenOfThatBlockPass() {
+        answerFromTheTip();
+        await(new LedgerToken(name(9), issuer));
+        await(new LedgerToken(name(9), issuer + 1));
+        await(9);
+        pass(510);
+
+        assertThat(outcomes).containsExactly("answered", "ahead_of_tip", "ahead_of_tip");
+    }
+
+    /** The restored fleet has the generation's number again, as one that starts from an old backup may. */
+    @Test
+    void nothingThatPassedBeforeARestorePassesAfterIt() {
+        answerFromTheTip();
+        LedgerToken own = new LedgerToken(name(5), issuer);
+        await(own);
+        await(4);
+
+        tip = 3;
+        issuer++;
+        await(own);
+        await(4);
+        pass(510);
+
+        assertThat(outcomes).containsExactly("answered", "answered", "ahead_of_tip", "ahead_of_tip");
+    }
+
+    private void answerFromTheTip() {
+        answerer = to -> to.answered(tipName(), new Answer(Status.OK, ByteBuffer.allocate(0)));
     }
 
     /** A fork takes the block off the chain just after it was checked. */
@@ -126,11 +171,11 @@ class LedgerAfterTest implements Backend {
         calls++;
         if (call.isRpc()) {
             byte[] replies = "[{\"result\":\"0x4\"}]".getBytes(UTF_8);
-            recipient.answered(new TipName(tip, name(tip)), new Answer(Status.OK, ByteBuffer.wrap(replies)));
+            recipient.answered(tipName(), new Answer(Status.OK, ByteBuffer.wrap(replies)));
             return;
         }
         boolean passed = ((Route.HasPassed) call.route()).block().height() <= tip;
-        recipient.answered(new TipName(tip, name(tip)), (passed ? onChain : Passed.NOT_YET).answer());
+        recipient.answered(tipName(), (passed ? onChain : Passed.NOT_YET).answer());
     }
 
     @Override
@@ -138,8 +183,16 @@ class LedgerAfterTest implements Backend {
         return true;
     }
 
+    private TipName tipName() {
+        return new TipName(tip, name(tip), issuer);
+    }
+
     private void await(long height) {
-        order.answer(name(height), InetAddress.getLoopbackAddress(), CallDeadline.fromNow(), answerer, new Recipient() {
+        await(new LedgerToken(name(height), TipId.NO_ISSUER));
+    }
+
+    private void await(LedgerToken token) {
+        order.answer(token, InetAddress.getLoopbackAddress(), CallDeadline.fromNow(), answerer, new Recipient() {
             @Override
             public boolean isWaiting() {
                 return true;
