@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,13 +16,18 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.runtime.os.Folders;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The folders, the archive and a backup that an earlier release wrote, with sealed and merged history. */
 @ParameterizedClass
-@ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
+@ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0"})
 class StoredFleetIT {
     private static final int BACKED_UP_HEIGHT = 292;
+
+    /** The starting states of the fleets that imported their past, by height, as an export marks them. */
+    private static final Map<String, String> STATES = Map.of("0.7.0", """
+            {"100": {"stateBegins": true}}""", "0.8.0", """
+            {"30": {"stateBegins": true, "stateFrom": 31}, "31": {"statePart": 1},
+             "60": {"stateBegins": true}, "100": {"stateBegins": true}}""");
 
     @Parameter
     private String release;
@@ -115,10 +121,9 @@ class StoredFleetIT {
                 .orElseThrow();
 
         Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
-        if (release.equals("0.7.0")) {
-            // That fleet began here, and imported its past.
-            ((ObjectNode) chain.get(100)).put("stateBegins", true);
-        }
+        JsonNode states = Http.JSON.readTree(STATES.getOrDefault(release, "{}"));
+        states.forEachEntry((height, marks) ->
+                chain.get(Integer.parseInt(height)).asObject().setAll(marks.asObject()));
         assertThat(exported.out().lines().map(Http.JSON::readTree).toList().equals(chain))
                 .as("the exported chain is the published one; " + exported.err())
                 .isTrue();
