@@ -63,6 +63,11 @@ public final class Results {
         return new Source();
     }
 
+    /** The blocks that a feed accepted, in that order. */
+    public synchronized List<Line.Accepted> blocks() {
+        return List.copyOf(blocks.values());
+    }
+
     /** Reports on the whole run, and on each of the named parts of it. */
     public synchronized LoadReport report(List<TimeRange> parts) {
         if (seconds.isEmpty()) {

@@ -111,12 +111,7 @@ final class Timeline {
     }
 
     private static LoadReport.Lags spread(Stream<Double> millis) {
-        double[] sorted = millis.mapToDouble(Double::doubleValue).sorted().toArray();
-        return new LoadReport.Lags(
-                sorted.length, percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
-    }
-
-    private static double percentile(double[] sorted, int percentile) {
-        return sorted.length == 0 ? 0 : sorted[Math.ceilDiv(sorted.length * percentile, 100) - 1];
+        var sorted = new Percentiles(millis.mapToDouble(Double::doubleValue));
+        return new LoadReport.Lags(sorted.count(), sorted.at(50), sorted.at(99), sorted.at(100));
     }
 }

@@ -1,0 +1,54 @@
+# Where the time goes
+
+## The first question
+
+Where does release 0.8.0 spend a zone's loss on real one-core hosts: how long does each phase take for half, 90% and all of the machines, and what are they doing meanwhile?
+
+One machine cannot say, since its packets are cheap and its hosts are even. 45 replicas with 90 links each are the smallest fleet that [fails as 400 do](zone-loss-on-machines.md#45-replicas-with-90-links-the-same-collapse).
+
+## The limit
+
+These are calculated from costs measured on such hosts. A host gets about 0.8 of its core, and a packet costs it about 100 µs outside Java.
+
+| | Counted as | Limit |
+| --- | --- | --- |
+| A block, at one replica | Receiving, hashing, syncing and forwarding 25 MB | 250 ms of each 2 s |
+| A call | 70 µs of look-ups, disk and link, and 1.3 packets | 200 µs |
+| A replica's rate | (0.8 - 0.125) / 200 µs, and the gateways' caches take a third of the requests | 5,000 requests/s, where the loss needs 1,350 |
+| A block's way | A post of 25 MB at the 0.2 Gbit/s that it had here, with the relay running beside it | 1.1 s from the post's first byte |
+| The p99 in the loss | Under 1% of those 10 s of requests go to the silent zone before clients avoid it. The rest wait for at most two reads of the archive | 55 ms, or 305 ms if over 1% do |
+
+## Release 0.8.0
+
+This is one run of `4c771d62` on 45 replicas, a ninth of the full size, at the same rate for each: 20,250 requests/s, and twice that at the peak. Six gateways of four cores had 15 threads each.
+The leader's zone was paused for 50 s. None of 8.9 million answers was wrong or older. It took 33 core-hours.
+
+**By its own rule the run is void:** two clients' hosts lost 17 and 37% of their time in the loss, and six hosts of the archive lost over 15% in some period. None was over 76% busy.
+
+| | Usual load | Peak | **The 10 s of the loss** | Zone away | It returns | Usual again |
+| --- | --- | --- | --- | --- | --- | --- |
+| Failed | 4 requests | 2.1% | **11.6%** | 3.8% | 4.8% | 0.7% |
+| A request's wait, p50; p99 | 10 ms; 2.3 s | 89 ms; infinite | 225 ms; infinite | 96 ms; infinite | 100 ms; infinite | 29 ms; 4.6 s |
+| From a post until half of the replicas hold the median block | 1.74 s | 1.89 s | 2.09 s | 1.83 s | 1.72 s | 1.79 s |
+| Until 90% do | 1.76 s | 2.05 s | 2.19 s | 1.93 s | 2.08 s | 1.94 s |
+| Until all do | 1.88 s | 2.73 s | 2.52 s | 2.48 s | 5.6 s | 2.30 s |
+| A surviving replica's host, busy: median; 90%; busiest | 72; 96; 100% | 99; 100; 100% | 100% | 99; 100; 100% | 98; 99; 100% | 83; 95; 99% |
+| Computing: Java | 26% | 27% | 31% | 30% | 29% | 27% |
+| The kernel, for Java's sockets and files | 10% | 14% | 15% | 12% | 12% | 11% |
+| Sending: the tunnel and interrupts | 30% | 37% | 33% | 36% | 36% | 33% |
+| Stolen by the hypervisor | 11% | 21% | 21% | 21% | 21% | 14% |
+| Idle | 23% | 1% | 0% | 1% | 2% | 15% |
+| Some thread waits for the disk | 5% | 5% | 6% | 5% | 5% | 5% |
+| Packets a second | 3,520 | 5,030 | 4,300 | 5,300 | 5,110 | 4,130 |
+| Of those: the query port; own searches; the archive; the relay | 1,790; 360; 380; 950 | 2,790; 590; 740; 810 | 1,970; 620; 880; 790 | 2,730; 710; 1,020; 730 | 2,650; 710; 850; 830 | 2,170; 460; 580; 840 |
+
+The returning replicas held the newest block after 18 s (half), 22 s (90%) and 31 s (all).
+
+**The machines were busy, and mostly with packets.** So each must be given less to do, and fewer packets above all. A replica carried about 1,190 requests/s in the loss, a quarter of the limit.
+
+**The last ones were slower machines.** The same three or four hosts were the busiest and the last to hold a block in every period. When full they answered 110 to 210 calls a second, and the fastest 1,170.
+They were full at the usual load, while the median host had a quarter idle, since an owner gets its share of keys whatever its speed.
+
+**A fork is an overload of its own.** Between forks the usual load had a p99 of 150 to 180 ms. In the 10 s around one, replicas put imports first and gateways refused a tenth of the period's attempts, so the p99 was 2.8 s.
+
+A gateway's host was 53 to 73% busy, and about half of that was its tunnel. A fifth of its packets at the usual load were polls.
