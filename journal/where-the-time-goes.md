@@ -52,3 +52,9 @@ They were full at the usual load, while the median host had a quarter idle, sinc
 **A fork is an overload of its own.** Between forks the usual load had a p99 of 150 to 180 ms. In the 10 s around one, replicas put imports first and gateways refused a tenth of the period's attempts, so the p99 was 2.8 s.
 
 A gateway's host was 53 to 73% busy, and about half of that was its tunnel. A fifth of its packets at the usual load were polls.
+
+## The second question
+
+With one link from each gateway, suspended queries and needs met by gateways, what does a call cost a real one-core replica, and does the same fleet carry the loss?
+
+The counts on one machine are as designed, but only real hosts show what packets, stolen time and uneven speeds make of them. The same 45 replicas answer both, since the run passes 450, 900 and 1,350 requests/s for each.
