@@ -516,7 +516,7 @@ paths:
           in: query
           description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
-        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false.", schema: {type: boolean}}
+        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head.", schema: {type: boolean}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
@@ -543,6 +543,7 @@ paths:
                   hash: {$ref: '#/components/schemas/Hash'}
                   status: {type: string, enum: [accepted, staged, tip, abandoned]}
                   storedForMicros: {type: [integer, 'null'], description: How long this feed has had the block's file.}
+                  hint: {type: string, description: "How to make the block the head. It comes only with the status staged, for a post that did not ask for that."}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}

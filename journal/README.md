@@ -11,7 +11,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 
 | Entry | Outcome |
 | --- | --- |
-| [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ends a fork early. No fault and no lack of room does. |
+| [Silence never moves the head](no-timer.md) | No timer ends a fork. One that waits for 30 s makes the ledger lost. |
+| [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ended a fork early. **Replaced** by [no timer](no-timer.md). |
 | [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |

@@ -13,3 +13,5 @@ That alone left 1.7 s, since the server read the rest for a client that looks fo
 Refusing every large body unread would mend the first, but hide its fork from the leader. The second needs answers that name their heartbeat. Neither was tried. `FeedNodeTest` has an expected failure for each, after the test below.
 
 **Test.** `FeedNodeTest.itRefusesALargeBlockAtItsFirstBytesAndStillOffersItsFork`.
+
+**Closed in 0.9.0.** [No timer ends a fork](../../no-timer.md).

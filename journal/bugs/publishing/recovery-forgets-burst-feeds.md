@@ -7,3 +7,5 @@ Found by reading, by a model that tested the core, and shown by a unit test. It 
 **Not fixed, and no fix was tried.** The list could move into the chain, at the price of a chain event whenever it changes. Cancelling the branch at such a recovery would leave a whole fork unserved until the ledger's next block.
 
 **Test.** `CoordinatorTest.aRecoveredCoordinatorWaitsForTheFeedOfABurstThatIsStillDown`, whose second case is expected to fail.
+
+**Closed in 0.9.0.** [No timer ends a fork](../../no-timer.md).

@@ -12,3 +12,5 @@ A provisional block's 202 now waits until the leader has heard every live feed. 
 A round trip of over 3 s also made every post fail with `coordinator_away`. A feed that still hears its leader now waits twice as long.
 
 **Tests.** `CoordinatorTest.aFeedWhoseNewsIsLateVouchesOnlyForTheTimeAtWhichItSpoke` and `FeedNodeTest.aLeaderThatIsHeardMayTakeLongerOverAPostThanAnElectionDoes`.
+
+**Closed in 0.9.0.** [No timer ends a fork](../../no-timer.md).

@@ -8,3 +8,5 @@ Left open by [an earlier fix](repeat-forgives-refusal.md). A feed refuses a burs
 No rule of the leader can do both, so this stays open. Logging each refusal would help only where the last leader had heard it, and is not built.
 
 **Test.** `CoordinatorTest.norDoesOneAnswerTheRefusalOfAFeedThatIsCutOff` is expected to fail.
+
+**Closed in 0.9.0.** [No timer ends a fork](../../no-timer.md).

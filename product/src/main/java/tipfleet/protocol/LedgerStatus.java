@@ -5,7 +5,7 @@ public enum LedgerStatus {
     FOLLOWED,
     /** A fork that is too deep was posted as the head. That may be a mistake, so queries are answered, with a warning. */
     WARNED,
-    /** A publisher has seen the ledger on a branch that the tip cannot reach. Queries are refused. */
+    /** A publisher has seen the ledger on a branch that the tip cannot reach, or has not ended the one that it began. Queries are refused. */
     LOST;
 
     /** From the two flags that logs and messages carry, of which release 0.6.0 knows only the first. */

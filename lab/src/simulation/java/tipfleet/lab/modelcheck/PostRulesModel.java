@@ -26,8 +26,8 @@ import tipfleet.protocol.log.ReplicatedState;
  * Provisional posts and returns, on the real {@link ReplicatedState}, over the blocks of {@link PublishingModel}.
  *
  * <p>One publisher follows a ledger that moves {@link #MOVES} times, to any block, and posts each new branch block by block. Any of
- * its posts may come again at any time. The tip may move to any successor, and the timer may fire whenever no burst is under way.
- * An import may take the place of a move.
+ * its posts may come again at any time. The tip may move to any successor, and a provisional branch may become overdue at any time.
+ * The publisher may end that with {@code head=true} once it is whole. An import may take the place of a move.
  *
  * @param posts those sent so far, with the order that each return named
  * @param burst the blocks of the ledger's last move that are still to be posted
@@ -48,7 +48,7 @@ record PostRulesModel(
     enum Flaw {
         NONE,
         EVERY_BLOCK_IS_POSTED_AS_THE_HEAD,
-        TIMER_FIRES_WITHIN_A_BURST,
+        SILENCE_ENDS_A_BRANCH,
         LACK_OF_ROOM_ENDS_A_BRANCH,
         RETURN_NAMES_ONLY_THE_HEADS_HASH
     }
@@ -81,8 +81,22 @@ record PostRulesModel(
             Post late = byHash ? new Post(post.block(), post.terms().onlyAfterOrder(chain.headVersion())) : post;
             next.accept(post.block() + " comes again", with(after(command(late)), tips, ""));
         }
-        if (chain.provisional() != null && (burst.isEmpty() || flaw == Flaw.TIMER_FIRES_WITHIN_A_BURST)) {
-            next.accept("the timer fires", with(after(new Command.EndBranch(0, chain.provisional())), tips, ""));
+        Hash provisional = chain.provisional();
+        if (provisional != null) {
+            ReplicatedState.Snapshot overdue = after(
+                    flaw == Flaw.SILENCE_ENDS_A_BRANCH
+                            ? new Command.EndBranch(0, provisional)
+                            : new Command.WarnOfFork(0, provisional, true));
+            boolean served =
+                    overdue.chain().provisional() != null && !overdue.word().lost();
+            next.accept("the branch is overdue", with(overdue, tips, served ? "a dead branch is served for ever" : ""));
+        }
+        if (burst.isEmpty() && hash(ledger).equals(provisional)) {
+            Post end = new Post(ledger, PostTerms.HEAD);
+            next.accept(
+                    ledger + " is said to end its branch",
+                    new PostRulesModel(
+                            flaw, moves, after(command(end)), plus(posts, end), ledger, burst, stood, tips, ""));
         }
         if (moves < MOVES && chain.tip() != null && chain.past() == null) {
             ReplicatedState.Snapshot then = after(new Command.ImportPast(new ImportedPast(0, 1, 0)));

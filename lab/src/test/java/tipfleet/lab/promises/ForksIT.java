@@ -121,7 +121,7 @@ class ForksIT {
             Iterator<String> lines = stream.iterator();
             skipTo(lines, tip.hash());
             Block sibling = ledger.after(tip.parent());
-            fleet.publish(sibling);
+            fleet.offer("?head=true", sibling);
             skipTo(lines, "event: fork");
             assertThat(tipOn("replica-1"))
                     .as("a query after an event is no older")

@@ -15,6 +15,9 @@ public final class BlockPipe {
     /** Between blocks, the input is dry once the reader has waited for this long. */
     public static final Duration DRY = Duration.ofMillis(20);
 
+    /** A producer that has sent nothing for this long has stopped, even within a block. */
+    static final Duration PAUSE = Duration.ofSeconds(3);
+
     private final InputStream watched;
     private final LongSupplier clock;
     private volatile @Nullable Long waitingSinceNanos;
@@ -92,7 +95,7 @@ public final class BlockPipe {
         if (since == null || nowNanos - since < DRY.toNanos()) {
             return OptionalLong.empty();
         }
-        return withinBlock && nowNanos - since < BranchEnd.PAUSE.toNanos() ? flushedNanos : OptionalLong.of(nowNanos);
+        return withinBlock && nowNanos - since < PAUSE.toNanos() ? flushedNanos : OptionalLong.of(nowNanos);
     }
 
     /** A slow pipe makes many like waits, and perhaps a hiccup that is small beside their sum. An idle producer makes one long one. */

@@ -84,7 +84,7 @@ public final class ReadAheadPipe implements AutoCloseable {
 
     private Optional<BlockJson.Exported> nextBeforePause() {
         try {
-            return poll(BranchEnd.PAUSE.toNanos()) instanceof Input.Next next
+            return poll(BlockPipe.PAUSE.toNanos()) instanceof Input.Next next
                     ? Optional.of(next.block())
                     : Optional.empty();
         } catch (InterruptedException e) {

@@ -99,6 +99,11 @@ final class Replay {
         return Math.min(forkWaitsSince, branchLeftSince);
     }
 
+    /** Since when a fork has waited to become the head, or {@link Timing#NEVER}. */
+    long forkWaitsSince() {
+        return forkWaitsSince;
+    }
+
     /** When a publisher last said that the ledger stands on the head. */
     long headConfirmedAt() {
         return headConfirmedAt;

@@ -24,7 +24,7 @@ public sealed interface ToReplica {
      * @param startedTip given while a later choice waits for its start, since the chain then has only that choice
      * @param urgent whether to renew at once, because the leader needs a sign of life
      * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
-     * @param ledgerLost whether a publisher has also given its word for that
+     * @param ledgerLost whether queries are refused for that
      */
     record Grant(
             long term,

@@ -184,7 +184,15 @@ public final class ReplicaSession {
         }
         tips.advance(servedEpoch, now);
         ServingState standing = new ServingState(
-                state, refusal(now), leaseEnd, tips.list(), chain.epoch(), servedEpoch, pollFailed, ledger);
+                state,
+                refusal(now),
+                leaseEnd,
+                tips.list(),
+                chain.epoch(),
+                servedEpoch,
+                pollFailed,
+                ledger,
+                ledger == LedgerStatus.LOST ? chain.newestProvisional() : null);
         if (!standing.equals(shown)) {
             shown = standing;
             effects.standingChanged(standing);

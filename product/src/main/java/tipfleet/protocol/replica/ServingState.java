@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation.Refusal;
@@ -18,6 +19,7 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
  * @param chosenEpoch that of the last choice that it has heard of
  * @param servedEpoch the newest that it has heard a poll to have proved
  * @param pollFailed whether a poll has found no majority since the last grant
+ * @param unendedBranch the newest block of the provisional branch, if the ledger is lost while there is one
  */
 public record ServingState(
         ReplicaState state,
@@ -27,9 +29,18 @@ public record ServingState(
         long chosenEpoch,
         long servedEpoch,
         boolean pollFailed,
-        LedgerStatus ledger) {
+        LedgerStatus ledger,
+        @Nullable BlockInfo unendedBranch) {
     public static final ServingState AT_START = new ServingState(
-            ReplicaState.CATCHING_UP, Refusal.CUT_OFF, Timing.LONG_AGO, List.of(), 0, 0, false, LedgerStatus.FOLLOWED);
+            ReplicaState.CATCHING_UP,
+            Refusal.CUT_OFF,
+            Timing.LONG_AGO,
+            List.of(),
+            0,
+            0,
+            false,
+            LedgerStatus.FOLLOWED,
+            null);
 
     public @Nullable Refusal refusalAt(long now) {
         return refusal == null && now >= leaseEnd ? Refusal.CUT_OFF : refusal;

@@ -1,5 +1,6 @@
 package tipfleet.serving.admission;
 
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.serving.admission.TipGate.Refused;
 
 /** The refusals that the query port decides by itself, beside those of the {@link TipGate}. */
@@ -34,6 +35,15 @@ public final class Refusals {
     public static final Refused NO_REPLICA = new Refused("no_replica", "no replica can answer now; retry");
 
     private Refusals() {}
+
+    /** {@link #LEDGER_LOST}, with the remedy for a provisional branch that has that newest block. */
+    public static Refused unendedBranch(BlockInfo newest) {
+        return new Refused(
+                LEDGER_LOST.code(),
+                "ledger_lost: the ledger has left the branch that this fleet serves, for one whose newest block is "
+                        + newest.height() + ":" + newest.hash()
+                        + "; post that block again with head=true only if the ledger's branch ends there, and otherwise post the rest");
+    }
 
     private static Refused of(String code, String cause) {
         return new Refused(code, cause + "; retry on another replica");

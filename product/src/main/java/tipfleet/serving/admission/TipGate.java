@@ -50,6 +50,11 @@ public interface TipGate {
         return LedgerStatus.FOLLOWED;
     }
 
+    /** What clients are told while the ledger is lost. */
+    default Refused lostRefusal() {
+        return Refusals.LEDGER_LOST;
+    }
+
     /** The {@link FeatureLevel} that requests are admitted at from now on. */
     default int level() {
         return FeatureLevel.SUPPORTED;

@@ -6,6 +6,8 @@ import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.ImportState;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
 
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
 public interface Backend {
@@ -56,6 +58,11 @@ public interface Backend {
 
     default LedgerStatus ledger() {
         return LedgerStatus.FOLLOWED;
+    }
+
+    /** What clients are told while the ledger is lost. */
+    default Refused lostRefusal() {
+        return Refusals.LEDGER_LOST;
     }
 
     /** Whether the operator wants clients answered while the ledger is lost. */

@@ -61,6 +61,11 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
+    public Refused lostRefusal() {
+        return gate.lostRefusal();
+    }
+
+    @Override
     public boolean servesLost() {
         return source.serveLost;
     }

@@ -162,6 +162,10 @@ final class ClientConnection {
                         || !dispatcher.backend.maySend(pending.request.body().array()));
     }
 
+    Refused lostRefusal() {
+        return dispatcher.backend.lostRefusal();
+    }
+
     /** Whether a response given now is copied before the call returns. */
     boolean sendsAtOnce(PendingRequest pending) {
         return pending.equals(requests.oldest()) && writer.hasRoom();
@@ -382,7 +386,7 @@ final class ClientConnection {
         switch (request.route()) {
             case Route.Ungated route -> dispatcher.respond(pending, route, surplus);
             case Route.Gated _ when surplus -> pending.refused(Refusals.CONNECTIONS);
-            case Route.Gated _ when refusesAsLost(request) -> pending.refused(Refusals.LEDGER_LOST);
+            case Route.Gated _ when refusesAsLost(request) -> pending.refused(lostRefusal());
             case Route.Gated route
             when route.equals(OrdinaryRequests.UNREAD) -> {
                 pending.refused(Refusals.OVERLOADED);

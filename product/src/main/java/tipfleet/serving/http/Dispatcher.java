@@ -199,7 +199,7 @@ final class Dispatcher {
         } else {
             // A balancer may keep a server that says this, so that clients hear it. So it must be the only thing wrong.
             backend.checkReady(ready ->
-                    tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? Refusals.LEDGER_LOST : null));
+                    tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? backend.lostRefusal() : null));
         }
     }
 

@@ -63,7 +63,7 @@ final class PendingRequest implements Recipient {
     @Override
     public void answered(@Nullable TipName tip, Answer answer) {
         if (connection.withholds(this, tip)) {
-            refused(Refusals.LEDGER_LOST);
+            refused(connection.lostRefusal());
             return;
         }
         boolean large = answer.body().remaining() > PIECE_BYTES;

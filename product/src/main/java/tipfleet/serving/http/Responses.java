@@ -91,7 +91,7 @@ final class Responses {
     /** In the form that the route's clients retry. A browser's EventSource gives up for good at any status but 200. */
     void refusal(ResponseWriter out, PendingRequest to, Refused refused) {
         ParsedRequest request = to.request;
-        boolean lost = refused.equals(Refusals.LEDGER_LOST);
+        boolean lost = refused.code().equals(Refusals.LEDGER_LOST.code());
         ByteBuffer dialect = switch (request.route()) {
             case Route.Rpc _ -> ByteBuffer.wrap(rpc.refuse(request.body().array(), refused.message()));
             case Route.Gated route -> route.refusal(refused);

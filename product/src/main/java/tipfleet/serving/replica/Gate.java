@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.LedgerStatus;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Tip;
@@ -20,6 +21,7 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -103,6 +105,12 @@ final class Gate implements TipGate {
     @Override
     public LedgerStatus ledger() {
         return view.standing().ledger();
+    }
+
+    @Override
+    public Refused lostRefusal() {
+        BlockInfo newest = view.standing().unendedBranch();
+        return newest == null ? Refusals.LEDGER_LOST : Refusals.unendedBranch(newest);
     }
 
     @Override

@@ -3,6 +3,7 @@ package tipfleet.serving.replica;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -10,7 +11,6 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Sources;
@@ -150,7 +150,6 @@ final class SessionHost {
         @Override
         public void standingChanged(ServingState standing) {
             ServingState before = gate.standing();
-            LedgerStatus ledgerBefore = gate.ledger();
             gate.standingChanged(standing);
             Confirmation.Refusal refusal = standing.refusal();
             if (refusal != before.refusal()) {
@@ -158,7 +157,8 @@ final class SessionHost {
             }
             if (standing.servedEpoch() != before.servedEpoch()
                     || refusal != before.refusal()
-                    || gate.ledger() != ledgerBefore) {
+                    || standing.ledger() != before.ledger()
+                    || !Objects.equals(standing.unendedBranch(), before.unendedBranch())) {
                 listener.tipChanged();
             }
         }

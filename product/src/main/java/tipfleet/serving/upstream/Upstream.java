@@ -114,6 +114,11 @@ public final class Upstream implements AutoCloseable {
         }
 
         @Override
+        public Refused lostRefusal() {
+            return replicas.lostRefusal();
+        }
+
+        @Override
         public boolean servesLost() {
             return replicas.servesLost();
         }

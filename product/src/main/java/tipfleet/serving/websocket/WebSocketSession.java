@@ -387,7 +387,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             BiConsumer<@Nullable Source, Answer> onAnswer,
             Consumer<Refused> onRefusal) {
         if (endsAsLost()) {
-            onRefusal.accept(Refusals.LEDGER_LOST);
+            onRefusal.accept(backend.lostRefusal());
             return;
         }
         answerer.accept(call, new Recipient() {
@@ -399,7 +399,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             @Override
             public void answered(@Nullable TipName tip, Answer answer) {
                 if (endsAsLost() && (tip != null || !backend.maySend(call.body().array()))) {
-                    refused(Refusals.LEDGER_LOST);
+                    refused(backend.lostRefusal());
                 } else if (!closing) {
                     onAnswer.accept(Source.of(tip, backend.ledger().warns()), answer);
                 }

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.PausedReads;
-import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.http.SharedTurns;
@@ -68,7 +67,7 @@ public final class WebSocketUpgrade implements Upgrade {
             reject(channel);
         } else if (backend.refusesAsLost()) {
             FullHttpResponse refusal =
-                    response(HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(Refusals.LEDGER_LOST));
+                    response(HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(backend.lostRefusal()));
             refusal.headers().set("Ledger-Lost", "true");
             channel.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
         } else {

@@ -183,7 +183,7 @@ class GateTest implements Gate.Confirmer {
 
     private void serve(long leaseEnd, Tip... tips) {
         gate.standingChanged(new ServingState(
-                ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false, LedgerStatus.FOLLOWED));
+                ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false, LedgerStatus.FOLLOWED, null));
     }
 
     @Override
