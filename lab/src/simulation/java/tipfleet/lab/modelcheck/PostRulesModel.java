@@ -26,8 +26,8 @@ import tipfleet.protocol.log.ReplicatedState;
  * Provisional posts and returns, on the real {@link ReplicatedState}, over the blocks of {@link PublishingModel}.
  *
  * <p>One publisher follows a ledger that moves {@link #MOVES} times, to any block, and posts each new branch block by block. Any of
- * its posts may come again at any time. The tip may move to any successor, and a provisional branch may become overdue at any time.
- * The publisher may end that with {@code head=true} once it is whole. An import may take the place of a move.
+ * its posts may come again at any time. The tip may move to any successor, and the publisher may end a whole provisional branch with {@code head=true}.
+ * Below feature level 3 a timer ends it instead. That the branch becomes overdue, or an import, may take the place of a move.
  *
  * @param posts those sent so far, with the order that each return named
  * @param burst the blocks of the ledger's last move that are still to be posted
@@ -82,16 +82,18 @@ record PostRulesModel(
             next.accept(post.block() + " comes again", with(after(command(late)), tips, ""));
         }
         Hash provisional = chain.provisional();
-        if (provisional != null) {
-            ReplicatedState.Snapshot overdue = after(
-                    flaw == Flaw.SILENCE_ENDS_A_BRANCH
-                            ? new Command.EndBranch(0, provisional)
-                            : new Command.WarnOfFork(0, provisional, true));
-            boolean served =
-                    overdue.chain().provisional() != null && !overdue.word().lost();
-            next.accept("the branch is overdue", with(overdue, tips, served ? "a dead branch is served for ever" : ""));
+        boolean hasTimer =
+                flaw == Flaw.SILENCE_ENDS_A_BRANCH || (chain.level() < FeatureLevel.THREE && burst.isEmpty());
+        if (provisional != null && hasTimer) {
+            next.accept("an old leader's timer fires", with(after(new Command.EndBranch(0, provisional)), tips, ""));
+        } else if (provisional != null && moves < MOVES && chain.level() >= FeatureLevel.THREE) {
+            ReplicatedState.Snapshot then = after(new Command.WarnOfFork(0, provisional, true));
+            String wrong = then.word().lost() ? "" : "a dead branch is served for ever";
+            next.accept(
+                    "the branch is overdue",
+                    new PostRulesModel(flaw, moves + 1, then, posts, ledger, burst, stood, tips, wrong));
         }
-        if (burst.isEmpty() && hash(ledger).equals(provisional)) {
+        if (burst.isEmpty() && !hasTimer && hash(ledger).equals(provisional)) {
             Post end = new Post(ledger, PostTerms.HEAD);
             next.accept(
                     ledger + " is said to end its branch",
