@@ -112,3 +112,5 @@
 - [After an edit on anvil, token balances were refused as retryable](anvil-edit-refuses-token-balances.md)
 - [A gateway with an upstream node turned "send fewer calls" into "retry"](upstream-hides-too-slow.md)
 - [Splitting a request for the upstream node changed its limits, and hid errors of bad input](split-request-changes-limits.md)
+- [No check could show that anvil's result was its block's](anvil-names-no-block.md)
+- [A pinned call with no gas depended on the node's cap](pinned-call-takes-the-nodes-cap.md)

@@ -11,3 +11,5 @@ Found by a model that tested the clients. The call read the base fee and the coi
 **Still open.** A model that tested this fix showed the same after `anvil_setChainId`. No header has that id, so the gateway would have to ask the replicas for it with every pinned call. That was not tried.
 
 **Tests.** `UpstreamIT.norOnceItRunsCallsWithAnotherCoinbase`. `norOnceItHasAnotherChainId` is expected to fail.
+
+This fix and its tests have since been **replaced**: [a result from anvil names no block](anvil-names-no-block.md).

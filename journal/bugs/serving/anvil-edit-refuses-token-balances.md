@@ -7,3 +7,5 @@ Found by a model that tested the clients. After one `anvil_setBalance`, it got 5
 **Fix.** If every call has run, the route gives 409 `upstream_edited`, which says to mine a block. Its answers must name a block, so it cannot give the edited balance.
 
 **Test.** `UpstreamIT.tokenBalancesAfterAnEditAskForABlockAndNotForARetry`.
+
+This fix and its tests have since been **replaced**: [a result from anvil names no block](anvil-names-no-block.md).

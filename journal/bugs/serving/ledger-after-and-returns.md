@@ -1,6 +1,6 @@
 # Ledger-After could give a rival or a dead branch
 
-Found by the model checker, when returns and rewinds were added to `RegionsModel`.
+Found by the model checker, when returns and rewinds were added to `RegionsModel`. [A token](../../ledger-token.md) has since replaced the first rule below, and closed both issues that this entry leaves open.
 
 **Cause.** The header names only a block. With heads A, B, A, a fleet at B took a client of A's second turn for one of its first. On a ledger with no marks, it also took a block of another fleet's rewind for an old fork that it had missed.
 

@@ -15,3 +15,5 @@ In the same code, a result over 2 MiB got a 429, which clients retry in vain. It
 **Cost.** On anvil, three more calls for each pinned one, and 0.15 s at a head that was edited or is the genesis block. Any node is asked its name every 10 s while pinned calls come.
 
 **Tests.** `SplitRequestTest.anAnswerThatAnvilGaveFromTheBlockThatItWasMiningIsNotPassedOn` and `UpstreamIT.aPinnedCallNamesNoBlockOnceAnvilHasEditedThatBlocksState`.
+
+This fix and its tests have since been **replaced**: [a result from anvil names no block](anvil-names-no-block.md).

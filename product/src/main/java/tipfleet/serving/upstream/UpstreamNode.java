@@ -45,12 +45,12 @@ final class UpstreamNode implements AutoCloseable {
 
     private static final Duration NAME_PATIENCE = Duration.ofSeconds(2);
 
-    private record Name(boolean isAnvil, long untilNanos) {}
+    private record Name(boolean mayBeAnvil, long untilNanos) {}
 
     private final RpcEndpoint endpoint;
     private final FairTurns slots = new FairTurns(MAX_CALLS_AT_ONCE);
     private final AtomicBoolean answering = new AtomicBoolean(true);
-    private volatile Name name = new Name(false, System.nanoTime());
+    private volatile Name name = new Name(true, System.nanoTime());
 
     UpstreamNode(URI url) {
         endpoint = new RpcEndpoint(url, MAX_REPLY_BYTES);
@@ -122,18 +122,18 @@ final class UpstreamNode implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** A node that does not say is taken for what it was before. */
-    boolean isAnvil(InetAddress client) throws InterruptedException {
+    /** A node that does not say is taken for what it was before, and at first for anvil. */
+    boolean mayBeAnvil(InetAddress client) throws InterruptedException {
         Name known = name;
         if (System.nanoTime() - known.untilNanos() >= 0) {
             Optional<Boolean> said = call(client, RpcCall.of("web3_clientVersion"), NAME_PATIENCE)
                     .reply()
                     .map(reply -> reply.path("result").stringValue("").startsWith("anvil/"));
             Duration lasts = said.isPresent() ? NAME_LASTS : NAME_PATIENCE;
-            known = new Name(said.orElse(known.isAnvil()), System.nanoTime() + lasts.toNanos());
+            known = new Name(said.orElse(known.mayBeAnvil()), System.nanoTime() + lasts.toNanos());
             name = known;
         }
-        return known.isAnvil();
+        return known.mayBeAnvil();
     }
 
     @Override

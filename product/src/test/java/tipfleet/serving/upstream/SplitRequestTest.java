@@ -366,26 +366,39 @@ class SplitRequestTest {
         assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).hasSize(kept);
     }
 
-    /** The first call comes when the state is the next block's. The head moves then, or only after that many calls. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void anAnswerThatAnvilGaveFromTheBlockThatItWasMiningIsNotPassedOn(int callsUntilMined)
-            throws InterruptedException {
-        String root = Hex.format(Keccak.hash(new byte[] {1}));
-        server.script = (method, _) -> {
-            boolean mined = calls.get() >= callsUntilMined;
-            calls.addAndGet(method.equals("eth_call") ? 1 : 0);
-            return JSON.valueToTree(
-                    switch (method) {
-                        case "web3_clientVersion" -> "anvil/v1.7.1";
-                        case "eth_blockNumber" -> Quantity.format(TIP.block().height() + (mined ? 1 : 0));
-                        case "eth_getBlockByHash" -> Map.of("stateRoot", root);
-                        case "eth_getProof" -> Map.of("accountProof", List.of(mined ? "0x01" : "0x02"));
-                        default -> mined ? "0x1" : "0x2";
-                    });
-        };
+    @Test
+    void aResultFromAnvilNamesNoBlockThoughNothingShowsAnEdit() throws InterruptedException {
+        server.script = (method, _) -> method.equals("web3_clientVersion") ? JSON.valueToTree("anvil/v1.7.1") : RESULT;
 
         assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
+        assertThat(named).isNull();
+    }
+
+    @Test
+    void aResultNamesNoBlockWhileTheNodeHasNeverSaidWhetherItIsAnvil() throws InterruptedException {
+        server.status = () -> calls.getAndIncrement() == 0 ? 200 : 502;
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
+        assertThat(named).isNull();
+    }
+
+    /** The contract returns its gas. Like geth, the node lowers a call's gas to its cap, and gives the cap to a call with none. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"{} | 0x2faf080", "{'gas':null} | 0x2faf080", "{'gas':'0x5208'} | 0x5208", "{'gas':'0x2faf081'} |"
+            })
+    void nodesWithDifferentCapsOnGasGiveOneResultInABlocksName(String call, String namedResult)
+            throws InterruptedException {
+        for (long cap : List.of(50_000_000L, 100_000_000L)) {
+            server.script = (_, params) -> JSON.valueToTree(Quantity.format(
+                    Math.min(cap, Quantity.parseLong(params.at("/0/gas").stringValue(Quantity.format(cap))))));
+
+            String result = answer(1, "eth_call", call).at("/0/result").stringValue();
+
+            assertThat(named == null ? null : result).isEqualTo(namedResult);
+        }
     }
 
     @ParameterizedTest
