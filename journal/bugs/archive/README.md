@@ -30,3 +30,4 @@
 - [Unsealed blocks that a rewind had given up could be left with one copy, and lost in silence](given-up-blocks-have-one-copy.md)
 - [A backup took an older catalog for one that it could not read, and left out an imported past](unreadable-catalog-passed-over.md)
 - [A page that landed after a rewind replaced the new branch's](late-page-after-a-rewind.md)
+- [Nothing checked that an NFS mount shows the newest record](nfs-hides-the-newest-record.md)

@@ -52,10 +52,11 @@ public record ArchiveLocation(
                 credentials == null ? null : credentials.toAbsolutePath().toString());
     }
 
-    /** Contacts nothing. */
+    /** Contacts no bucket, and takes a folder that is away, unless its mount is one that could hide an object. */
     public ObjectStore open() {
         Matcher parts = S3.matcher(place);
         if (region == null || !parts.matches()) {
+            NfsCheck.requireUncached(Path.of(place));
             return new FolderStore(Path.of(place));
         }
         String prefix = prefix(parts);
