@@ -10,7 +10,10 @@ Found by a model that tested the operator's tools. Each command ended with 0, bu
 
 **Tokens that 0.7.0 had revoked came back**, as a model that read the fix saw. That release listed only the holder's certificates. The file `token-serials` now ties each token to one of them. It is a file of its own, since 0.7.0 would reject a longer line in `tokens`.
 
-**What is left.** A gateway has no folder, and an emptied one remembers nothing. Its credentials are then byte for byte those of a cluster that revoked nobody, so only another node could tell it, and the first that it dials may be the revoked one.
+**A gateway has no data folder**, so it forgot once the restored folder was installed over its own. `scripts/install` now refuses a folder of the same cluster that lacks an installed revocation (`InstallIT.aFolderFromBeforeARevocationIsRefusedUntilItsClusterHasRevokedAgain`).
+To merge the two lists would have kept that host safe from the certificate, but would bring back the leaked secret, and leave `cluster` wrong for the next host. A refusal makes the operator mend `cluster`.
+
+**What is left, as a limit.** A new host remembers nothing, and nor does a gateway whose files are replaced by hand. Its credentials are then byte for byte those of a cluster that revoked nobody, so only another node could tell it, and the first that it dials may be the revoked one.
 To pass the list on over links would shorten that, but would let any one node shut out the rest for good, since a revocation is never taken back. Gateways take no tokens, so there only a revoked node's certificate counts.
 Folders that 0.7.0 wrote have no `token-serials` until the next `credentials` command.
 

@@ -81,6 +81,30 @@ class InstallIT {
     }
 
     @Test
+    void aFolderFromBeforeARevocationIsRefusedUntilItsClusterHasRevokedAgain() throws Exception {
+        Path installed = folder.resolve("root/etc/tipfleet/coordinator/revoked");
+        init("feed.example");
+        assertThat(Launcher.run(new ProcessBuilder("cp", "-a", folder + "/cluster", folder + "/backup"))
+                        .status())
+                .isZero();
+        credentials("revoke", "replica");
+        install("--create");
+        String revoked = Files.readString(installed);
+        Files.move(folder.resolve("cluster"), folder.resolve("lost"));
+        Files.move(folder.resolve("backup"), folder.resolve("cluster"));
+
+        Launcher.Result refused = runInstall();
+
+        assertThat(installed).hasContent(revoked);
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.err()).contains(revoked.strip(), "credentials revoke");
+
+        credentials("revoke", "replica");
+        install();
+        assertThat(installed).hasContent(revoked);
+    }
+
+    @Test
     void addedFolderHasItsGroupsSettingsAndOutlivesTheGroupsRevocation() throws Exception {
         Path hosts = folder.resolve("cluster/hosts");
         init("feed.example");

@@ -210,7 +210,7 @@ class ClusterFolderTest {
     }
 
     @Test
-    void andAtOneThatHasNoDataFolder() throws Exception {
+    void aNewHostThatGetsOnlyARestoredClustersFolderRefusesTheRevokedHolder() throws Exception {
         Path revoked = copy(PUBLISHING);
         cluster = backUpAndRevoke(PUBLISHING);
 
