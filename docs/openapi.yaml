@@ -334,9 +334,6 @@ paths:
         '200': {$ref: '#/components/responses/TokenBalances'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
-        '409':
-          description: The upstream node is anvil, and may have been edited since the tip. Mine a block. It names no block.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/stream:
@@ -832,7 +829,7 @@ paths:
       parameters:
         - name: force
           in: query
-          description: The nodes that take no part are dead. Without it or `clone`, a node that is not heard, or a record with other addresses or none, gives 409 `nodes_may_be_alive`.
+          description: The fleet's former coordinator nodes are dead. A call without it or `clone` gives 409 `nodes_may_be_alive`.
           schema: {type: boolean}
         - name: clone
           in: query
@@ -1026,13 +1023,13 @@ components:
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/PlacedLogPageAnswer'}}}
     TokenBalances:
-      description: In the order asked.
+      description: In the order asked. If the upstream node is anvil, neither the headers nor the body name a block.
       headers:
-        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
-        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
-        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
-        ETag: {$ref: '#/components/headers/ETag'}
+        ETag: {schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/TokenBalanceListAnswer'}}}
     Etherscan:
       description: A result or an error. With status 429, a refusal. Only a reply from the tip has the block's headers.
@@ -1376,7 +1373,7 @@ components:
         index: {$ref: '#/components/schemas/Count'}
     TokenBalanceListAnswer:
       type: object
-      required: [block, data]
+      required: [data]
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/TokenBalanceList'}

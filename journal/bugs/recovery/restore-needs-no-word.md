@@ -17,4 +17,7 @@ The command stops at the first node's refusal, so a refused restore has begun no
 
 **What no check can see.** A second site with the same addresses, loopback included, looks like the first one with empty disks. A container's port that the host only forwards looks free to a node on that host.
 
-**Tests.** `RestoreCheckTest`, `AdminClientTest`, `RestoreIT` and `LostQuorumIT.besideANodeThatMayBeAliveARestoreNeedsForceAndOnTheLiveArchiveItMakesNoClone`. The fault runs restore without `--force`.
+**So the check is gone.** After three patches it still guessed, and a wrong guess gave older answers with nobody's word. Every restore now needs `--force` or `--clone`. The command refuses by itself too, so a node of 0.8.0 is never asked to guess.
+That costs one more word after the loss of every disk. The finders' scripts that restore are run from a copy that gives it: `backup-lib`, `ops-lib`, `core-lost-history-served`, `core-old-disk-outranks-restored-fleet`, `history-other-branch-runs-served` and `suspects-backup-overwrites-newer-archive`.
+
+**Tests.** `LostQuorumIT.threeEmptyDisksNeedOneRestoreWhichKeepsTheDrains`, whose nodes see what a second site's would, and `FrontDoorIT` for the route. `RestoreCheckTest` has the clone's check.

@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.AdminClient.RestoreWord;
 import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "restore",
@@ -29,8 +30,8 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--force",
             description =
-                    "Restore although a node does not take part, or the archive's record names other hosts, or none."
-                            + " Only if the nodes there are dead or about to be: they may go on giving older answers.")
+                    "Your word that the fleet's former coordinator nodes are dead or about to be, at every site. Until they are, they"
+                            + " may go on giving older answers. A restore needs this or --clone.")
     private boolean force;
 
     @Option(
@@ -52,7 +53,10 @@ final class RestoreCommand implements Callable<Integer> {
             System.out.println("Nothing to restore: " + view.leader() + " leads the coordinator.");
             return;
         }
-        admin.restore(clone ? RestoreWord.THIS_IS_A_CLONE : force ? RestoreWord.THEY_ARE_DEAD : RestoreWord.NONE);
+        if (!force && !clone) {
+            throw new SetupException(RestoreWord.NEEDED);
+        }
+        admin.restore(clone ? RestoreWord.THIS_IS_A_CLONE : RestoreWord.THEY_ARE_DEAD);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         for (; view.leader() == null; view = admin.fleet()) {
             if (System.nanoTime() - deadline > 0) {

@@ -90,7 +90,10 @@ final class Injector {
                 LOG.info(
                         "{}",
                         Tools.tipfleet(
-                                "restore", "--dir", testbed.fleet().settings().directory()));
+                                "restore",
+                                "--force",
+                                "--dir",
+                                testbed.fleet().settings().directory()));
                 return;
             } catch (IOException e) {
                 if (System.nanoTime() - deadline > 0) {

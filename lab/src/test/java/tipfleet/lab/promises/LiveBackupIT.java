@@ -101,7 +101,7 @@ class LiveBackupIT {
             }
         }
         fleet.awaitTheCallForARestore();
-        Launcher.Result restore = fleet.run("restore");
+        Launcher.Result restore = fleet.run("restore", "--force");
         assertThat(restore.out()).as(restore.err()).contains("Restored");
     }
 

@@ -220,8 +220,12 @@ class LostQuorumIT {
         wipeAndRestart(A, B, C);
         fleet.awaitTheCallForARestore();
 
-        Launcher.Result restore = fleet.run("restore");
+        // Every address has a node that takes part, but so it has at a second site whose first still runs.
+        Launcher.Result unforced = fleet.run("restore");
+        Launcher.Result restore = fleet.run("restore", "--force");
 
+        assertThat(unforced.status()).isNotZero();
+        assertThat(unforced.err()).contains("may be alive", "--force");
         assertThat(restore.out()).as(restore.err()).contains("Restored");
         restart(REPLICA, "replica-1");
         assertServesTheTip(REPLICA);

@@ -79,7 +79,6 @@ class RestoreIT {
             fleet.restart(coordinator);
         }
         fleet.awaitTheCallForARestore();
-        assertThat(fleet.run("restore").err()).contains("from before 0.7.0", "--force");
         return fleet.run("restore", "--force");
     }
 

@@ -295,7 +295,7 @@ final class UpFleet implements AutoCloseable {
             restart(node, adjust);
         }
         awaitTheCallForARestore();
-        Launcher.Result restore = run("restore", (Object[]) options);
+        Launcher.Result restore = options.length == 0 ? run("restore", "--force") : run("restore", (Object[]) options);
         assertThat(restore.status()).as(restore.err()).isZero();
     }
 

@@ -158,7 +158,9 @@ class FrontDoorIT {
         assertThat(call(coordinator, "POST", "/v1/drain", "{\"replica\":\"replica-0\",\"drained\":true}")
                         .status())
                 .isEqualTo(200);
-        assertThat(call(coordinator, "POST", "/v1/restore", "{}").status()).isEqualTo(200);
+        assertThat(call(coordinator, "POST", "/v1/restore", "{}").status()).isEqualTo(409);
+        assertThat(call(coordinator, "POST", "/v1/restore?force=true", "{}").status())
+                .isEqualTo(200);
         assertThat(call(coordinator, "POST", "/v1/members/replace", "{}").status())
                 .isEqualTo(400);
         api.check("GET", "/v1/fleet", send(coordinator.endpoint().port(), Wire.request("GET", "/v1/fleet")));

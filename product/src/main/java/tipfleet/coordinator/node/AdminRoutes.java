@@ -238,10 +238,10 @@ final class AdminRoutes {
         }
     }
 
-    private void restore(ApiCall call) throws IOException, InterruptedException {
+    private void restore(ApiCall call) throws IOException {
         call.allowOnlyParameters("force", "clone");
-        boolean force = isSet(call, "force");
         boolean clone = isSet(call, "clone");
+        RestoreCheck.requireWord(isSet(call, "force"), clone);
         LOG.warn("an operator has asked for a restore from the archive");
         try {
             if (member.status().role() == MemberStatus.Role.BLANK) {
@@ -249,8 +249,6 @@ final class AdminRoutes {
             }
             if (clone) {
                 restoreCheck.requireUnusedBackup();
-            } else if (!force) {
-                restoreCheck.requireNoSurvivors();
             }
             if (member.status().role() == MemberStatus.Role.BLANK || isLeft()) {
                 archivedMoves.forgetUnknown();

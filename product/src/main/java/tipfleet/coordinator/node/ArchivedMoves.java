@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -129,17 +127,6 @@ public final class ArchivedMoves implements AutoCloseable {
                 marked.delete(object.key(), TIMEOUT);
             }
         }
-    }
-
-    /** Where the archive's last move of each seat leads. */
-    static List<String> addressesIn(Archive marked) throws IOException {
-        Map<String, Move> last = new TreeMap<>();
-        for (StoredObject object : marked.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
-            for (Move move : read(marked, object).map(Contents::moves).orElse(List.of())) {
-                last.merge(move.seat(), move, (known, other) -> other.supersedes(known) ? other : known);
-            }
-        }
-        return last.values().stream().map(move -> move.endpoint().toString()).toList();
     }
 
     @Override

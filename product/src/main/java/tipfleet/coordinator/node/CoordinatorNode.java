@@ -122,8 +122,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         api,
                         new PermitCheck(archive),
                         new PastCheck(archive),
-                        new RestoreCheck(
-                                archive, moves.book(), () -> member.members().keySet()))
+                        new RestoreCheck(archive))
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics), network.fleet());
         StatusPage.addTo(admin);
 

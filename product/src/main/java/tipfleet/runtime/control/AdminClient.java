@@ -97,7 +97,10 @@ public final class AdminClient {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
             try {
-                var _ = attempt(node, at -> permitRestore(at, word), failures);
+                var _ = attempt(
+                        node,
+                        at -> api.post(at.resolve("/v1/restore" + word.query), Map.of(), Map.class, CHANGE_TIMEOUT),
+                        failures);
             } catch (ApiException e) {
                 // Once one node has agreed, the restore is under way.
                 if (failures.size() == nodes.indexOf(node)) {
@@ -107,23 +110,6 @@ public final class AdminClient {
         }
         if (failures.size() == nodes.size()) {
             throw noAnswer(failures);
-        }
-    }
-
-    /** A node of 0.7.0 rejects every parameter. Without one it restores at once, which is what {@code --force} asks for. */
-    private Object permitRestore(URI node, RestoreWord word) throws IOException, InterruptedException {
-        try {
-            return api.post(node.resolve("/v1/restore" + word.query), Map.of(), Map.class, CHANGE_TIMEOUT);
-        } catch (ApiException e) {
-            if (e.status() != 400) {
-                throw e;
-            } else if (word != RestoreWord.THEY_ARE_DEAD) {
-                throw new IOException(
-                        node.getAuthority()
-                                + " runs 0.7.0 or earlier, which restores only with --force, and makes no clone",
-                        e);
-            }
-            return api.post(node.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT);
         }
     }
 
@@ -162,9 +148,13 @@ public final class AdminClient {
 
     /** What the operator says of the coordinator nodes that a restore leaves out. */
     public enum RestoreWord {
-        NONE("?force=false"),
         THEY_ARE_DEAD("?force=true"),
         THIS_IS_A_CLONE("?clone=true");
+
+        /** Why a restore with neither word is refused. */
+        public static final String NEEDED =
+                "the fleet's former coordinator nodes may be alive, here or at another site, and would go on giving older answers."
+                        + " If they are dead and will stay so, use --force. If this is a clone with its own copy of the archive, use --clone";
 
         private final String query;
 

@@ -34,39 +34,24 @@ class AdminClientTest {
     void aRestoreGoesPastANodeThatLacksTheArchive() throws Exception {
         URI cutOff = node(false);
 
-        new AdminClient(api, List.of(node(true), cutOff, node(true))).restore(AdminClient.RestoreWord.NONE);
+        new AdminClient(api, List.of(node(true), cutOff, node(true))).restore(AdminClient.RestoreWord.THIS_IS_A_CLONE);
 
         assertThat(permits).hasValue(2);
-        assertThatThrownBy(() -> new AdminClient(api, List.of(cutOff)).restore(AdminClient.RestoreWord.NONE))
+        assertThatThrownBy(() -> new AdminClient(api, List.of(cutOff)).restore(AdminClient.RestoreWord.THIS_IS_A_CLONE))
                 .hasMessageContaining(cutOff.getAuthority() + ": not mounted");
     }
 
     @Test
-    void aNodeThatFindsASurvivorStopsARestoreOnlyIfNoOtherHasBegunIt() throws Exception {
-        URI wary = node(new ApiException(409, "nodes_may_be_alive", "use --force"));
+    void aNodeThatObjectsStopsARestoreOnlyIfNoOtherHasBegunIt() throws Exception {
+        URI wary = node(new ApiException(409, "archive_may_be_live", "use a backup"));
 
         assertThatThrownBy(() -> new AdminClient(api, List.of(node(false), wary, node(true)))
-                        .restore(AdminClient.RestoreWord.NONE))
-                .hasMessage("use --force");
+                        .restore(AdminClient.RestoreWord.THIS_IS_A_CLONE))
+                .hasMessage("use a backup");
         assertThat(permits).hasValue(0);
 
-        new AdminClient(api, List.of(node(true), wary, node(true))).restore(AdminClient.RestoreWord.NONE);
+        new AdminClient(api, List.of(node(true), wary, node(true))).restore(AdminClient.RestoreWord.THIS_IS_A_CLONE);
         assertThat(permits).hasValue(2);
-    }
-
-    @Test
-    void aNodeOfTheLastReleaseRestoresOnlyByForceAndStopsNoOther() throws Exception {
-        URI old = node(call -> call.allowOnlyParameters());
-        AdminClient mixed = new AdminClient(api, List.of(old, node(true), old));
-
-        assertThatThrownBy(() -> new AdminClient(api, List.of(old)).restore(AdminClient.RestoreWord.NONE))
-                .hasMessageContaining("only with --force");
-        mixed.restore(AdminClient.RestoreWord.NONE);
-        mixed.restore(AdminClient.RestoreWord.THIS_IS_A_CLONE);
-        assertThat(permits).hasValue(2);
-
-        mixed.restore(AdminClient.RestoreWord.THEY_ARE_DEAD);
-        assertThat(permits).hasValue(5);
     }
 
     private URI node(boolean hasArchive) {
