@@ -143,6 +143,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The feature level](feature-level.md) | A number in the chain turns on new rules and formats. Each handshake names what its ends support, and keeps old releases out. |
 | [Zones](zones.md) | Each zone has its own trees and its own copy of history. A slow or lossy zone is told apart by comparing it with the others, and then treated as dead. |
 | [Regions](regions.md) | Each region has its own fleet, and a client carries its order in a header. Where that cannot tell, the fleet refuses. |
+| [A token in place of a block's name](ledger-token.md) | A token names the fleet since its last restore, which polls prove with the tip. A fleet's own token passes at once. |
 | [Node plumbing](node-plumbing.md) | Messages are CBOR records, a node has three ports, and a folder's label is a file's name. Its rebuild by replay is **replaced** by [starting from the archive](sharing-history.md). |
 | [Roles and rotation](roles-and-rotation.md) | The role lives in the certificate, everything rotates in three steps, and all APIs run on Netty. |
 | [An operator's trial](operator-trial.md) | Under real systemd, the manual's procedures failed no request, but a slow backup could not be restored. [That is mended](seam-faults.md). |

@@ -68,7 +68,7 @@ Each of anvil's forks met one fault: a coordinator node or the follower was kill
 
 In the first row a rewind costs 2.6 s, and 5 to 14 ms for each block. The import was not timed by itself. `tipfleet publish` follows these depths in `DeepForkIT`, but has not done so under load.
 
-I looked for the requests that once failed with `history_unavailable` after a rewind. In these 23 rewinds, that refusal came only while the archive was paused.
+After one rewind of 400 blocks under faults, about 60 requests failed, among many refusals with `history_unavailable`. I looked for that again. In these 23 rewinds, that refusal came only while the archive was paused.
 
 A later run, made once replicas kept listening through a rewind, logged each cause of that refusal. It was the command above with `--duration 150s`. Its seven rewinds, two of over 550 blocks, gave 72,189 right answers and no such refusal, so there was nothing to count.
 One run with small blocks does not show that the cause is gone.
