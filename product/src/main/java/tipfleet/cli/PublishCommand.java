@@ -93,6 +93,9 @@ final class PublishCommand implements Callable<Integer> {
     private void publishAll(ReadAheadPipe in, StreamPublisher publisher) throws IOException, InterruptedException {
         boolean mayBeLive = !Files.isRegularFile(file);
         long pauseNanos = mayBeLive ? BlockPipe.DRY.toNanos() : Long.MAX_VALUE;
+        if (mayBeLive) {
+            publisher.expectPauses();
+        }
         BlockTimes times = new BlockTimes();
         BranchEnd end = new BranchEnd();
         long startNanos = System.nanoTime();

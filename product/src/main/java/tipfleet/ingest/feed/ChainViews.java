@@ -75,6 +75,7 @@ final class ChainViews {
                 turn,
                 chain.level() < FeatureLevel.ONE ? null : chain.shownOrder(),
                 rewind != null,
-                chain.rewindPermit());
+                chain.rewindPermit(),
+                chain.level());
     }
 }

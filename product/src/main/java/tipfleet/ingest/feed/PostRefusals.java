@@ -1,6 +1,7 @@
 package tipfleet.ingest.feed;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -72,6 +73,14 @@ final class PostRefusals {
                 503,
                 "checking_branch",
                 "the feed is reading both branches back from the archive; post this block again");
+    }
+
+    static ApiException marksNeeded(BlockInfo settled, List<String> marks) {
+        return new ApiException(
+                409,
+                "marks_needed",
+                "the branch returns to block %s, whose marks are not kept; give its last block the ledger's %s"
+                        .formatted(settled, String.join(" and ", marks)));
     }
 
     static ApiException oneCopy() {

@@ -48,6 +48,11 @@ public final class DeepBranch {
         }
     }
 
+    /** Sends a block that has marks of its own, and does not end the branch. */
+    void add(Block block, Finality marks) throws IOException, InterruptedException {
+        post(block, new PostQuery(staged.placement().with(marks), false, true), Precondition.NONE);
+    }
+
     /**
      * Returns when the rewind has committed. The fleet then needs nothing more.
      *

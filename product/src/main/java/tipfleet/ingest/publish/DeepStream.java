@@ -16,18 +16,28 @@ import tipfleet.storage.blockfile.BinaryBlock;
 final class DeepStream {
     private final DeepBranch branch;
     private final long headHeight;
-    private final Finality marks;
     private final Consumer<Receipt> receipts;
     private final List<Block> unsent = new ArrayList<>();
     private final List<Hash> line = new ArrayList<>();
     private final FeedClient client;
 
     private BlockHeader newest;
+    private boolean newestHasMarks;
 
-    DeepStream(FeedClient client, LedgerView seen, Block first, Finality marks, Consumer<Receipt> receipts) {
+    /** The newest of each kind that the stream has given, which the end repeats: the fleet keeps none of settled blocks. */
+    private Finality marks;
+
+    DeepStream(
+            FeedClient client,
+            LedgerView seen,
+            Block first,
+            Finality own,
+            Finality inherited,
+            Consumer<Receipt> receipts) {
         branch = new DeepBranch(client, seen);
         headHeight = Objects.requireNonNull(seen.head()).height();
-        this.marks = marks;
+        newestHasMarks = !own.equals(Finality.NONE);
+        marks = own.inheriting(inherited);
         this.receipts = receipts;
         unsent.add(first);
         line.add(first.hash());
@@ -44,22 +54,25 @@ final class DeepStream {
         return line.stream().dropWhile(hash -> !hash.equals(block)).skip(1).toList();
     }
 
-    long stateFrom() {
-        return marks.stateFrom();
+    Finality marks() {
+        return marks;
     }
 
     boolean isExtendedBy(Block block) {
         return newest.hash().equals(block.parent());
     }
 
-    void add(Block child) throws IOException, InterruptedException {
-        if (unsent.size() == BranchBody.MAX_BLOCKS
+    void add(Block child, Finality own) throws IOException, InterruptedException {
+        if (newestHasMarks
+                || unsent.size() == BranchBody.MAX_BLOCKS
                 || unsent.stream().mapToLong(BinaryBlock::size).sum() > BranchBody.MAX_PACKED_BYTES / 2) {
             stage();
         }
         unsent.add(child);
         line.add(child.hash());
         newest = child.header();
+        newestHasMarks = !own.equals(Finality.NONE);
+        marks = own.inheriting(marks);
     }
 
     void addAncestor(Block block) throws IOException, InterruptedException {
@@ -73,7 +86,12 @@ final class DeepStream {
 
     /** Sends what is held back, and starts no rewind. */
     void stage() throws IOException, InterruptedException {
-        branch.add(unsent);
+        if (unsent.isEmpty() || !newestHasMarks) {
+            branch.add(unsent);
+        } else {
+            branch.add(unsent.subList(0, unsent.size() - 1));
+            branch.add(unsent.getLast(), marks);
+        }
         unsent.forEach(
                 block -> receipts.accept(new Receipt(block.height(), block.hash(), Receipt.Status.STAGED, null)));
         unsent.clear();
@@ -81,6 +99,7 @@ final class DeepStream {
 
     void finish() throws IOException, InterruptedException {
         Block last = unsent.removeLast();
+        newestHasMarks = false;
         stage();
         receipts.accept(branch.finish(last, marks, null));
     }

@@ -29,6 +29,7 @@ import tipfleet.runtime.os.BackgroundLoop;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.blockjson.StateMarks;
 
 /**
  * Publishes blocks that come one by one. Belongs to one thread.
@@ -57,8 +58,20 @@ public final class StreamPublisher implements AutoCloseable {
     /** @param seen the ledger when it began */
     private record Branch(BranchPoster poster, LedgerView seen, Finality marks) {}
 
-    /** @param spent whether the fleet had it as spent when its branch began */
-    private record Held(BlockHeader header, Bytes json, Branch branch, boolean spent) {}
+    /**
+     * A block that is held back.
+     *
+     * @param own the marks that the stream gave it
+     * @param spent whether the fleet had it as spent when its branch began
+     * @param staged the fleet's receipt, if it has been staged already
+     */
+    private record Held(
+            BlockHeader header,
+            Bytes json,
+            Finality own,
+            Branch branch,
+            boolean spent,
+            @Nullable Receipt staged) {}
 
     private final FeedClient client;
     private final boolean stageOnly;
@@ -77,6 +90,11 @@ public final class StreamPublisher implements AutoCloseable {
     private @Nullable DeepStream deep;
     private @Nullable BlockHeader stateBlock;
 
+    /** The newest marks of each kind on the stream's last line of blocks, which ends with {@link #lineEnd}. */
+    private Finality lineMarks = Finality.NONE;
+
+    private @Nullable Hash lineEnd;
+    private boolean mayPause;
     private boolean hasMovedHead;
     private boolean endsStaged;
     private BlockJson.@Nullable Exported newest;
@@ -90,6 +108,11 @@ public final class StreamPublisher implements AutoCloseable {
         reposter = new BackgroundLoop("reposter", new Reposter(client, kept)::round);
         forks = new ForkReporter(client);
         forkReports = new BackgroundLoop("fork-reports", forks::round);
+    }
+
+    /** Says that the input is a pipe, which may fall silent in the middle of a fork. */
+    public void expectPauses() {
+        mayPause = true;
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -134,7 +157,8 @@ public final class StreamPublisher implements AutoCloseable {
             deep = null;
         }
         endsStaged = stageOnly || Boolean.FALSE.equals(next.head());
-        take(next.block(), next.stateFrom());
+        take(next.block(), next.finality(), next.stateFrom());
+        noteMarks(next);
         long longestLead = Boolean.TRUE.equals(next.head()) ? 0 : RewindRules.MAX_UNATTENDED_DEPTH;
         if (deep != null && !endsStaged && deep.lead() > longestLead) {
             finishBranch();
@@ -150,6 +174,31 @@ public final class StreamPublisher implements AutoCloseable {
             stageHeld(last);
         } else if (ends || head == null || (head.hash().equals(last.header().parent()) && !last.spent())) {
             finishBranch();
+        } else if (mayPause && !last.spent() && !hasOutgrownHead()) {
+            stageProvisionally(last);
+        }
+    }
+
+    private void noteMarks(BlockJson.Exported next) {
+        lineMarks = next.block().parent().equals(lineEnd) ? next.finality().inheriting(lineMarks) : next.finality();
+        lineEnd = next.block().hash();
+    }
+
+    /** If the pipe falls silent now, the fleet must not go on serving the branch that the ledger has left. */
+    private void stageProvisionally(Held block) throws IOException, InterruptedException {
+        Branch branch = block.branch();
+        if (!branch.seen().takesHeadLater()) {
+            return;
+        }
+        try {
+            Receipt receipt =
+                    post(block, replacing(branch.seen()).with(branch.marks()).provisionally());
+            held = new Held(block.header(), block.json(), block.own(), branch, false, receipt);
+        } catch (RefusedException e) {
+            LOG.debug(
+                    "block {} waits for the rest of its branch: {}",
+                    block.header().hash(),
+                    e.getMessage());
         }
     }
 
@@ -212,6 +261,7 @@ public final class StreamPublisher implements AutoCloseable {
             return 0;
         }
         pass(head.hash());
+        ready.subList(0, line.size()).forEach(this::noteMarks);
         for (Block block : line) {
             pass(block.hash());
             kept.keep(block.header(), toLastJson(block));
@@ -230,6 +280,7 @@ public final class StreamPublisher implements AutoCloseable {
             if (bytes > BranchBody.MAX_PACKED_BYTES
                     || line.size() == MOST_TOGETHER
                     || Boolean.FALSE.equals(next.head())
+                    || !next.finality().equals(Finality.NONE)
                     || next.stateFrom() != ready.getFirst().stateFrom()
                     || !(line.isEmpty()
                             || line.getLast().hash().equals(next.block().parent()))) {
@@ -249,7 +300,7 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     /** Holds the block back, unless it cannot become the head. */
-    private void take(Block block, long stateFrom) throws IOException, InterruptedException {
+    private void take(Block block, Finality own, long stateFrom) throws IOException, InterruptedException {
         byte[] json = toLastJson(block);
         Held parent = held;
         boolean goesOn = parent != null && parent.header().hash().equals(block.parent());
@@ -261,13 +312,13 @@ public final class StreamPublisher implements AutoCloseable {
             kept.keep(block.header(), json);
             DeepStream branch = deep;
             try {
-                branch.add(block);
+                branch.add(block, own);
             } catch (RefusedException e) {
                 goOnAfterRival(branch, e);
             }
             return;
         } else if (parent != null && goesOn) {
-            hold(block.header(), parent.branch());
+            hold(block.header(), own, parent.branch());
             // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
             if (parent.branch().poster().hasMovedHead()) {
                 finishBranch();
@@ -286,9 +337,9 @@ public final class StreamPublisher implements AutoCloseable {
         Finality marks = new Finality(null, null, stateFrom);
         if (stageOnly || !canBecomeHead(block.header(), ledger)) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
-            Receipt receipt = stageUnlessDeep(block.header(), terms.with(marks), ledger);
+            Receipt receipt = stageUnlessDeep(block.header(), own, terms.with(marks), ledger);
             if (receipt == null) {
-                beginDeep(block, ledger, marks);
+                beginDeep(block, own, ledger, marks);
                 return;
             }
             if (receipt.status() == Receipt.Status.ABANDONED) {
@@ -302,6 +353,7 @@ public final class StreamPublisher implements AutoCloseable {
         }
         hold(
                 block.header(),
+                own,
                 new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks));
     }
 
@@ -315,10 +367,10 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
-    private @Nullable Receipt stageUnlessDeep(BlockHeader block, PostTerms terms, LedgerView ledger)
+    private @Nullable Receipt stageUnlessDeep(BlockHeader block, Finality own, PostTerms terms, LedgerView ledger)
             throws IOException, InterruptedException {
         boolean mayRewind = !stageOnly && ledger.headOrder() != null;
-        BranchPoster.Piece piece = placement -> post(block, lastJson, placement);
+        BranchPoster.Piece piece = placement -> post(block, lastJson, own, placement);
         try {
             return piece.post(terms.forAncestors());
         } catch (RefusedException e) {
@@ -328,12 +380,15 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     /** The fleet has no copy of the blocks that it left without serving them. */
-    private void beginDeep(Block first, LedgerView seen, Finality marks) throws IOException, InterruptedException {
+    private void beginDeep(Block first, Finality own, LedgerView seen, Finality marks)
+            throws IOException, InterruptedException {
         if (stateBlock != null && (stateBlock.hash().equals(first.hash()) || unserved.contains(stateBlock.hash()))) {
             // A deep branch always begins above a block of the fleet's.
             throw secondState(stateBlock);
         }
-        DeepStream branch = new DeepStream(client, seen, first, marks, receipts);
+        boolean isOfLine = first.hash().equals(lineEnd) || first.parent().equals(lineEnd);
+        DeepStream branch =
+                new DeepStream(client, seen, first, own, isOfLine ? lineMarks.inheriting(marks) : marks, receipts);
         for (Hash hash : unserved) {
             byte[] json = kept.read(hash);
             if (json != null) {
@@ -352,15 +407,19 @@ public final class StreamPublisher implements AutoCloseable {
         return client.ledger();
     }
 
-    private void hold(BlockHeader block, Branch branch) {
+    private void hold(BlockHeader block, Finality own, Branch branch) {
         held = new Held(
-                block, Bytes.wrap(lastJson), branch, branch.seen().blocks().contains(block));
+                block, Bytes.wrap(lastJson), own, branch, branch.seen().blocks().contains(block), null);
     }
 
     private void stageHeld(Held block) throws IOException, InterruptedException {
         try {
             receipts.accept(
-                    block.branch().poster().addOrRefuse(block.header().height(), placement -> post(block, placement)));
+                    block.staged() != null
+                            ? block.staged()
+                            : block.branch()
+                                    .poster()
+                                    .addOrRefuse(block.header().height(), placement -> post(block, placement)));
             addBounded(unserved, block.header().hash(), Chain.MAX_DEAD_BLOCKS);
         } catch (RefusedException e) {
             if (canRewind(block, e)) {
@@ -379,7 +438,11 @@ public final class StreamPublisher implements AutoCloseable {
 
     private void goOnAsDeep(Held block) throws IOException, InterruptedException {
         Branch branch = block.branch();
-        beginDeep(BlockJson.read(new ByteArrayInputStream(block.json().array())), branch.seen(), branch.marks());
+        beginDeep(
+                BlockJson.read(new ByteArrayInputStream(block.json().array())),
+                block.own(),
+                branch.seen(),
+                branch.marks());
     }
 
     private static PostTerms replacing(LedgerView ledger) {
@@ -433,12 +496,18 @@ public final class StreamPublisher implements AutoCloseable {
             throw refusal;
         }
         deep = null;
-        for (Hash hash : branch.above(head.hash())) {
+        List<Hash> rest = branch.above(head.hash());
+        Finality marks = branch.marks();
+        for (Hash hash : rest) {
             byte[] json = kept.read(hash);
             if (json == null) {
                 throw refusal;
             }
-            publish(new BlockJson.Exported(BlockJson.read(new ByteArrayInputStream(json)), branch.stateFrom(), null));
+            publish(new BlockJson.Exported(
+                    BlockJson.read(new ByteArrayInputStream(json)),
+                    new StateMarks(false, marks.stateFrom(), 0),
+                    null,
+                    hash.equals(rest.getLast()) ? new Finality(marks.safe(), marks.finalized()) : Finality.NONE));
         }
     }
 
@@ -494,7 +563,7 @@ public final class StreamPublisher implements AutoCloseable {
         PostTerms tried = placement;
         for (int views = 0; ; views++) {
             try {
-                return post(block.header(), block.json().array(), tried);
+                return post(block.header(), block.json().array(), block.own(), tried);
             } catch (RefusedException e) {
                 if (!e.code().equals("head_moved") || views == MAX_VIEWS) {
                     throw e;
@@ -522,10 +591,12 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
-    private Receipt post(BlockHeader block, byte[] json, PostTerms placement) throws IOException, InterruptedException {
+    private Receipt post(BlockHeader block, byte[] json, Finality own, PostTerms placement)
+            throws IOException, InterruptedException {
         pass(block.hash());
         kept.keep(block, json);
-        return client.publishInEitherForm(json, new PostQuery(placement, false));
+        return client.publishInEitherForm(
+                json, new PostQuery(placement.with(own.inheriting(placement.finality())), false));
     }
 
     /** Whether the stream has passed the head, and that spent block is not on the head's branch. */

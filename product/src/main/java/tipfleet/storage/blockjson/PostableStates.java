@@ -45,7 +45,7 @@ final class PostableStates {
             }
             accounts = known.size() > MAX_ACCOUNTS ? null : known;
         }
-        return isSecondState ? new BlockJson.Exported(block, StateMarks.NONE, next.head()) : next;
+        return isSecondState ? next.with(StateMarks.NONE) : next;
     }
 
     /** An export of release 0.7.0 has only {@code stateFrom}, on its first line. */
@@ -56,7 +56,7 @@ final class PostableStates {
         }
         boolean begins = last == null || (block.parent().equals(last) && next.stateFrom() != stateFrom);
         stateFrom = next.stateFrom();
-        return begins ? new BlockJson.Exported(block, new StateMarks(true, stateFrom, 0), next.head()) : next;
+        return begins ? next.with(new StateMarks(true, stateFrom, 0)) : next;
     }
 
     private void requireLikePlainBlock(BlockJson.Exported state) throws MalformedBlockException {

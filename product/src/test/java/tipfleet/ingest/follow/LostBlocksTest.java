@@ -29,6 +29,7 @@ class LostBlocksTest {
                 null,
                 null,
                 false,
+                null,
                 null);
         LostBlocks lost = new LostBlocks(
                 new FleetSide(null, null, null, new PostedBlocks(), null, null, null),
