@@ -820,6 +820,29 @@ paths:
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/archive/claim:
+    post:
+      operationId: claimArchive
+      tags: [administration]
+      security: [token: []]
+      summary: Has the leader claim a backup that has taken the archive's place; `tipfleet restore` calls it
+      description: A backup that may be of a lost history gives 409 `other_history`. A node that does not lead gives 503.
+      responses:
+        '200':
+          description: The archive is the fleet's own.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [claimed]
+                properties:
+                  claimed: {type: boolean, description: False if it was the fleet's own already.}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/restore:
     post:
       operationId: restoreCoordinator

@@ -70,6 +70,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Bases for old history](bases.md) | Each index keeps its runs, and gains one base that is derived from them. A run's name says where to read, so a hash takes one read and a list two. |
 | [Sealed history after a rewind](truncated-runs.md) | Readers cut old catalogs themselves, and one cursor hides what a run has above the fork. |
 | [Bulk import](bulk-import.md) | Machines make one plan from the blocks alone, and meet through notes in the archive. |
+| [Binding the archive](binding-the-archive.md) | From feature level 3, a backup counts as away until a restore claims it, and only that claim judges old history. |
 | [The log hash](log-hash.md) | A sum, and not a chain of hashes, names a history. An upgraded fleet's replicas vote on its first value. |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |

@@ -13,6 +13,8 @@ Stamps and the log hash cover only the settled log. [The fix for replicas' folde
 A backup makes the same comparison as a folder, and ends with 2. An import that would give served heights other runs is refused, so imports that a put-back took are repeated one by one.
 One fingerprint for the whole past could not judge a catalog from between two imports.
 
+Release 0.9.0 [closed the following at feature level 3](../../binding-the-archive.md).
+
 **What stays.** An import by release 0.7.0 has no fingerprint. If it was the corrected one, a backup with the undone one is still believed when it takes the archive's place.
 
 **No rule can be right in every run.** Take two runs of release 0.7.0. Both import X, are backed up to B, and are restored to before the import. The first imports X again, and the second Y, under the same hashes.

@@ -39,6 +39,8 @@ A first version refused as if the object were unreadable. The scrub then overwro
 That adds a look-up to each such read of the archive, and so about doubles its time, until merges have replaced those runs. Fleets that a later release created pay nothing, unless they had over 64 foundings before level 2.
 A replica that starts between the chain's log hash and the first catalog with one refuses those reads until that catalog is there.
 
+Release 0.9.0 [closed the following at feature level 3](../../binding-the-archive.md).
+
 **What stays.** Nothing is noticed if the backup is copied over the archive, leaving the fleet's newer catalogs, or takes its place before the upgrade has ended, or if only runs that the backup had not yet sealed differ.
 
 | Remedy | Why not |

@@ -15,12 +15,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.node.ArchiveBinding;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.raft.CloneIds;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.LogStamp;
@@ -129,6 +131,7 @@ public final class ArchiveBackup {
             throw new IOException("the fleet is in the middle of a rewind; run the backup again when it serves");
         }
         Chain earlier = earlierChain();
+        requireSameOldHistory(record.chain());
         if (earlier.version() != 0 && CloneIds.isCloneOf(record.chain().restores(), earlier.restores())) {
             throw refusal("is a backup of the fleet that the source is a clone of");
         }
@@ -140,6 +143,11 @@ public final class ArchiveBackup {
         holdCopy();
         if (!earlierChain().equals(earlier)) {
             throw new IOException("another backup has renewed " + copy + " meanwhile; run this one again");
+        }
+        if (record.chain().level() >= FeatureLevel.THREE) {
+            // From now on a repeat knows that the objects here are of this history, even if this backup leaves no
+            // record.
+            copy.markAsCopy(record.chain().level(), TIMEOUT);
         }
         ArchivedCatalogs copies = new ArchivedCatalogs(guarded);
         // A backup that was killed after its record may have left a longer catalog, which a rewind has cut.
@@ -170,7 +178,7 @@ public final class ArchiveBackup {
             forgetUndoneMoves();
         }
         requireEntitled();
-        copy.requireLevel(record.chain().level(), TIMEOUT);
+        copy.markAsCopy(record.chain().level(), TIMEOUT);
         copies.deleteBeyond(earlier.settledCount());
         history.commit();
         // In this order, a copy never looks like a live archive, whose newest record has no spare.
@@ -289,6 +297,8 @@ public final class ArchiveBackup {
             // No tip has come since the source was copied. Only a backup writes a spare, and it keeps one record.
             throw refusal(
                     "looks like the live archive that the source was copied from. Are the two the wrong way round?");
+        } else if (copy.ownMarker(TIMEOUT).isClaimed()) {
+            throw refusal("is not marked as a copy, so it may be a live archive");
         }
     }
 
@@ -316,6 +326,20 @@ public final class ArchiveBackup {
                         : GenerationStart.isOutgrown(chain) && beginsWithCopysLog(log, earlier);
         if (!continues) {
             throw refusal("has blocks that are not in the source's history, as after a restore from an older backup");
+        }
+    }
+
+    /** A restore takes a marked copy's record as the word on its old runs, so none of another history may get under that record. */
+    private void requireSameOldHistory(Chain chain) throws IOException {
+        Optional<String> ofSource = new ArchiveBinding(source).objection(chain);
+        if (ofSource.isPresent()) {
+            throw new SetupException(source + " " + ofSource.get() + ", so it is not copied");
+        }
+        boolean isUnbound =
+                copy.marker(TIMEOUT).isPresent() && !copy.ownMarker(TIMEOUT).isCopy();
+        Optional<String> ofCopy = isUnbound ? new ArchiveBinding(copy).objection(chain) : Optional.empty();
+        if (ofCopy.isPresent()) {
+            throw refusal(ofCopy.get());
         }
     }
 

@@ -101,7 +101,7 @@ public final class NodeOptions {
     public Archive archive() {
         if (archive == null) {
             Archive opened =
-                    new Archive(archiveOptions.required().open(), network().fleet()::id);
+                    new Archive(archiveOptions.required().open(), network().fleet()::id, network()::fleetsLevel);
             network()
                     .fleet()
                     .secondWith(() -> opened.marker(Duration.ofSeconds(5))

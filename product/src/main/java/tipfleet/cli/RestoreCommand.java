@@ -14,9 +14,10 @@ import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "restore",
-        description = "Bring back a coordinator that has lost all its disks, from the archive. First start its"
-                + " nodes on empty folders, with the fleet's --archive and without --create. If any node still has a"
-                + " log, even an old one, they recover by themselves.")
+        description =
+                "Bring back a coordinator that has lost all its disks, from the archive. First start its"
+                        + " nodes on empty folders, with the fleet's --archive and without --create. If any node still has a"
+                        + " log, even an old one, they recover by themselves. It also claims a backup that has taken the archive's place.")
 final class RestoreCommand implements Callable<Integer> {
     /** Time for a founding to begin again, as it does when the archive has higher numbers than the nodes knew. A restore that
      * they refuse must lapse sooner. */
@@ -50,7 +51,10 @@ final class RestoreCommand implements Callable<Integer> {
     private void restore(AdminClient admin) throws IOException, InterruptedException {
         FleetView view = admin.fleet();
         if (view.leader() != null) {
-            System.out.println("Nothing to restore: " + view.leader() + " leads the coordinator.");
+            System.out.println(
+                    !clone && admin.claimArchive()
+                            ? "Restored. The backup is now the fleet's archive, and the replicas upload what it lacks."
+                            : "Nothing to restore: " + view.leader() + " leads the coordinator.");
             return;
         }
         if (!force && !clone) {
@@ -58,7 +62,7 @@ final class RestoreCommand implements Callable<Integer> {
         }
         admin.restore(clone ? RestoreWord.THIS_IS_A_CLONE : RestoreWord.THEY_ARE_DEAD);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        for (; view.leader() == null; view = admin.fleet()) {
+        for (; view.leader() == null || !hasItsArchive(admin, deadline); view = admin.fleet()) {
             if (System.nanoTime() - deadline > 0) {
                 throw new IOException("the coordinator has no leader yet. It goes on trying for a minute, unless it has"
                         + " refused the restore; then mend what it names, and run this again. "
@@ -68,5 +72,18 @@ final class RestoreCommand implements Callable<Integer> {
             Thread.sleep(LOOK_INTERVAL);
         }
         System.out.println("Restored. " + view.leader() + " leads; `tipfleet status` shows the tip.");
+    }
+
+    /** A leader that came from an election, and not from a founding, has claimed nothing yet. */
+    private boolean hasItsArchive(AdminClient admin, long deadline) throws IOException, InterruptedException {
+        try {
+            var _ = !clone && admin.claimArchive();
+            return true;
+        } catch (IOException e) {
+            if (System.nanoTime() - deadline > 0) {
+                throw e;
+            }
+            return false;
+        }
     }
 }

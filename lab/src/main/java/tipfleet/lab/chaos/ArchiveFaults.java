@@ -35,11 +35,13 @@ final class ArchiveFaults {
     private static final int DAMAGED_ONE_IN = 5;
     private static final int MOST_DAMAGED = 500;
 
+    private final Testbed testbed;
     private final Volumes volumes;
     private final FaultLogWriter log;
     private final Path archive;
 
     ArchiveFaults(Testbed testbed, FaultLogWriter log) {
+        this.testbed = testbed;
         this.volumes = testbed.volumes();
         this.log = log;
         archive = testbed.fleet().settings().directory().resolve(Step.ARCHIVE);
@@ -67,7 +69,7 @@ final class ArchiveFaults {
         log.ready(Step.ARCHIVE);
     }
 
-    /** Healing supplies the old archive's block files. The fleet must make the rest again, and is waited for. */
+    /** A restore claims the backup. Healing supplies the old archive's block files. The fleet must make the rest again, and is waited for. */
     private Undo putBackupInPlace() throws IOException, InterruptedException {
         Path backup = archive.resolveSibling("archive.backup");
         Path lost = archive.resolveSibling("archive.lost");
@@ -75,6 +77,7 @@ final class ArchiveFaults {
         Thread.sleep(AGEING);
         Files.move(archive, lost);
         Files.move(backup, archive);
+        Injector.restore(testbed);
         return () -> {
             supplyBlocks(lost);
             long sealed = sealedCount(lost);

@@ -72,7 +72,7 @@ final class Injector {
             restartInAnyOrder(nodes, random);
             if (step.kind() == FaultKind.WIPE
                     && nodes.containsAll(testbed.fleet().nodes(Role.COORDINATOR))) {
-                restore();
+                restore(testbed);
             }
         } else {
             log.healing(ids(nodes));
@@ -84,7 +84,7 @@ final class Injector {
     }
 
     /** As an operator does, it tries again until the nodes are up and the archive answers. */
-    private void restore() throws IOException, InterruptedException {
+    static void restore(Testbed testbed) throws IOException, InterruptedException {
         for (long deadline = System.nanoTime() + RESTORE_PATIENCE.toNanos(); ; Thread.sleep(Duration.ofSeconds(1))) {
             try {
                 LOG.info(

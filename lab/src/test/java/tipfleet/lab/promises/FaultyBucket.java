@@ -65,9 +65,10 @@ final class FaultyBucket extends ForwardingStore {
         process.waitFor();
     }
 
-    /** Under a running fleet. The blocks are then supplied from the old archive. The fleet must make the rest again, and is waited for. */
-    void putBack(FaultyBucket backup) throws IOException {
+    /** Under a running fleet. A restore claims it, and the blocks are supplied from the old archive. The fleet must make the rest again, and is waited for. */
+    void putBack(FaultyBucket backup, UpFleet fleet) throws IOException {
         try (ObjectStore lost = new FolderStore(replaceWith(backup))) {
+            UpFleet.eventually(() -> fleet.run("restore", "--force").out(), out -> out.contains("Restored"));
             copyAll(lost, ArchiveKeys.BLOCKS, store);
             long lowest = new ArchivedCatalogs(lost).read().lowestHeight();
             UpFleet.eventually(() -> new ArchivedCatalogs(store).read().lowestHeight(), now -> now == lowest);

@@ -3,9 +3,11 @@ package tipfleet.lab.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -79,6 +81,34 @@ class LiveBackupIT {
         assertThat(served.height()).isGreaterThanOrEqualTo(before.height());
         assertServes(served);
         assertThat(copy.resolve("hold")).doesNotExist();
+    }
+
+    @Test
+    void aBackupThatTakesTheArchivesPlaceGetsNoRecordUntilARestoreClaimsIt() throws Exception {
+        run("etc/backup-archive", live, copy);
+        tip = fleet.publishBranch(ledger, tip, 3);
+        List<String> backedUp = records(copy);
+        Files.move(live, live.resolveSibling("lost"));
+        Files.move(copy, live);
+
+        tip = ledger.after(tip);
+        fleet.publishAndAwaitTip(tip);
+
+        fleet.awaitView("coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
+        assertThat(records(live)).isEqualTo(backedUp);
+
+        Launcher.Result restore = fleet.run("restore");
+
+        assertThat(restore.out()).as(restore.err()).contains("Restored");
+        archive.awaitBlocks(tip);
+        UpFleet.eventually(() -> records(live), now -> !now.equals(backedUp));
+        assertThat(fleet.run("restore").out()).contains("Nothing to restore");
+    }
+
+    private static List<String> records(Path place) throws IOException {
+        try (Stream<Path> files = Files.list(place.resolve("records"))) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
     }
 
     private void growUntilSealed() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.runtime.os.Folders;
 import tools.jackson.databind.JsonNode;
 
@@ -57,14 +58,25 @@ class StoredFleetIT {
 
     @Test
     @Tag("long")
-    void theArchiveGetsACatalogOfTheNewFormatThoughNoBlockComes() throws Exception {
+    void theArchiveIsBoundThoughNoBlockComesAndOnlyARestoreLetsAnOldBackupTakeItsPlace() throws Exception {
         try (UpFleet fleet = up()) {
             new ArchiveFolder(fleet).awaitLogHash();
+            fleet.awaitView(fleet.leader(), view -> view.path("featureLevel").asInt() == FeatureLevel.SUPPORTED);
             assertGivesTheRecordedAnswers(fleet, "replica-1");
 
             fleet.ids().forEach(fleet::kill);
             fleet.restoreFromTheArchive();
             assertGivesTheRecordedAnswers(fleet, "replica-0");
+
+            Files.move(golden.folder().resolve("archive"), directory.resolve("lost"));
+            Files.move(directory.resolve("backup"), golden.folder().resolve("archive"));
+            Launcher.Result claim = fleet.run("restore");
+            if (release.equals("0.5.0")) {
+                assertThat(claim.err()).contains("may have what release 0.5.0 stored");
+                assertThat(claim.status()).isNotZero();
+            } else {
+                assertThat(claim.out()).as(claim.err()).contains("Restored");
+            }
         }
     }
 

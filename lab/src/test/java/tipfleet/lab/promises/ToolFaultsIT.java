@@ -142,7 +142,7 @@ class ToolFaultsIT {
 
     private void putBack(Random random) throws Exception {
         Thread.sleep(random.nextInt(3_000));
-        archive.putBack(copy);
+        archive.putBack(copy, fleet);
     }
 
     private void killedBackup(Random random) throws Exception {

@@ -19,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.RewindPermit;
@@ -61,6 +62,7 @@ final class AdminRoutes {
     private final ApiClient api;
     private final PermitCheck check;
     private final PastCheck pastCheck;
+    private final ArchiveBinding binding;
     private final RestoreCheck restoreCheck;
 
     AdminRoutes(
@@ -71,9 +73,11 @@ final class AdminRoutes {
             ApiClient api,
             PermitCheck check,
             PastCheck pastCheck,
+            ArchiveBinding binding,
             RestoreCheck restoreCheck) {
         this.restoreCheck = restoreCheck;
         this.pastCheck = pastCheck;
+        this.binding = binding;
         this.check = check;
         this.archivedMoves = archivedMoves;
         this.host = host;
@@ -91,6 +95,7 @@ final class AdminRoutes {
                 .route("POST", "/v1/imported", this::imported)
                 .route("POST", "/v1/members/replace", this::replace)
                 .route("POST", "/v1/restore", this::restore)
+                .route("POST", "/v1/archive/claim", this::claimArchive)
                 .route("POST", "/v1/rewind", this::permitRewind);
     }
 
@@ -262,6 +267,28 @@ final class AdminRoutes {
             member.restore();
         }
         call.respondJson(200, Map.of());
+    }
+
+    /** A coordinator that has kept its quorum founds no generation, so its restore is only the claim. */
+    private void claimArchive(ApiCall call) throws IOException {
+        call.allowOnlyParameters();
+        if (!host.isLeading()) {
+            throw new ApiException(503, "no_leader", "only the leader claims the archive");
+        }
+        Chain chain = host.observe().join().status().chain();
+        boolean needsClaim;
+        try {
+            needsClaim = binding.needsClaim(chain);
+            if (needsClaim) {
+                binding.refusal(chain).ifPresent(reason -> {
+                    throw new ApiException(409, "other_history", reason);
+                });
+                binding.claim();
+            }
+        } catch (IOException e) {
+            throw new ApiException(503, "archive_away", "cannot claim the archive: " + e.getMessage());
+        }
+        call.respondJson(200, new AdminClient.Claim(needsClaim));
     }
 
     private static boolean isSet(ApiCall call, String flag) {

@@ -91,11 +91,12 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     ArchiveRecords(Archive archive, Executor blocking, Precondition beforeClaim) {
         this.beforeClaim = beforeClaim;
-        this.archive = archive;
+        // A restore must read a backup before it claims it.
+        this.archive = archive.claimedOrNot();
         this.blocking = blocking;
-        hedged = archive.hedged();
-        pager = new LogPager(archive);
-        collector = new RecordCollector(archive);
+        hedged = this.archive.hedged();
+        pager = new LogPager(this.archive);
+        collector = new RecordCollector(this.archive);
     }
 
     @Override
@@ -190,7 +191,7 @@ public final class ArchiveRecords implements RecoveryArchive {
         return read(archive, key).orElseThrow(() -> new DamagedRecordException(key));
     }
 
-    private static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
+    static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
         Optional<Stored> stored;
         try {
             stored = read(archive, key, key);
@@ -231,12 +232,15 @@ public final class ArchiveRecords implements RecoveryArchive {
         String key = key(record.position());
         Chain chain = chainOf(record);
         byte[] content = ChecksummedFrames.frame(formatName(chain.level()), CODEC.encode(record));
-        if (!hedged.putIf(
-                key, content, store -> newestOfAnother(store).filter(forbids).isEmpty(), TIMEOUT)) {
+        if (!hedged.at(chain.level())
+                .putIf(
+                        key,
+                        content,
+                        store -> newestOfAnother(store).filter(forbids).isEmpty(),
+                        TIMEOUT)) {
             return OptionalInt.empty();
         }
         lastWrittenKey = key;
-        hedged.requireLevel(chain.level(), TIMEOUT);
         int highestClaim = highestRival(newestClaims(), null);
         if (highestClaim <= record.position().generation()) {
             pager.writePagesOf(record.position(), chain);

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -17,7 +18,9 @@ import tipfleet.coordinator.raft.ReplacedException;
 import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.RewindPlan;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
@@ -37,6 +40,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedRewinds;
 
 /**
@@ -63,6 +67,7 @@ final class CoordinatorHost implements Replication.Listener {
     private final SourcePlanner planner;
     private final NodeCounters counters;
     private final ArchivedRewinds rewinds;
+    private final BoundRise boundRise;
     private final Network network;
     private final ReachableReplicas reachable;
     private final Map<Command, CompletableFuture<Outcome>> operatorsCommands = new HashMap<>();
@@ -84,13 +89,14 @@ final class CoordinatorHost implements Replication.Listener {
             CoordinatorSettings settings,
             Group group,
             RaftMember.Host raft,
-            ArchivedRewinds rewinds,
+            Archive archive,
             NodeCounters counters,
             Network network)
             throws IOException {
         this.thread = new ExecutorThread(loop);
         this.counters = counters;
-        this.rewinds = rewinds;
+        this.rewinds = new ArchivedRewinds(archive);
+        this.boundRise = new BoundRise(new ArchiveBinding(archive), new RisingLeader());
         this.network = network;
         this.coordinator = new Coordinator(settings.policy(), new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
@@ -287,11 +293,34 @@ final class CoordinatorHost implements Replication.Listener {
         thread.schedule(this::countReachableReplicas, ReachableReplicas.LOOK_INTERVAL);
     }
 
+    private final class RisingLeader implements BoundRise.Host {
+        @Override
+        public boolean leadsIn(long term) {
+            return Objects.equals(leadingTerm, term);
+        }
+
+        @Override
+        public int commonLevel() {
+            return network.levels().common();
+        }
+
+        @Override
+        public Chain chain() {
+            return observe().join().status().chain();
+        }
+    }
+
     private final class LogEffects implements Effects {
         @Override
         public void propose(long term, Command command) {
             counters.proposals.increment();
-            replication.propose(term, command);
+            if (command instanceof Command.RaiseLevel rise
+                    && rise.level() >= FeatureLevel.THREE
+                    && coordinator.level() < FeatureLevel.THREE) {
+                boundRise.propose(rise, step -> replication.propose(term, step));
+            } else {
+                replication.propose(term, command);
+            }
         }
 
         @Override

@@ -41,7 +41,6 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
-import tipfleet.storage.archive.ArchivedRewinds;
 
 /**
  * One coordinator node. It has four busy threads, so that none of their work can delay another's:
@@ -102,8 +101,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 peers::holdsMovedSeat,
                 moves.book()::addresses);
         TipPolls polls = resources.add(TipPolls.ofNode(network, fleetLoop, settings.seats(), settings.id()));
-        CoordinatorHost host = new CoordinatorHost(
-                fleetLoop, planning, polls, settings, group, raft, new ArchivedRewinds(archive), counters, network);
+        CoordinatorHost host =
+                new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, archive, counters, network);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves, counters);
         moves.onNewsForFronts(links::announceMoves);
@@ -122,6 +121,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         api,
                         new PermitCheck(archive),
                         new PastCheck(archive),
+                        new ArchiveBinding(archive),
                         new RestoreCheck(archive))
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics), network.fleet());
         StatusPage.addTo(admin);
@@ -154,7 +154,8 @@ public final class CoordinatorNode implements AutoCloseable {
             throws IOException {
         Resources resources = new Resources();
         try {
-            return new CoordinatorNode(settings, network, archive, resources);
+            // A restore must read a backup before it claims it. Records go only to an archive that is claimed.
+            return new CoordinatorNode(settings, network, archive.claimedOrNot(), resources);
         } catch (ReplacedException e) {
             resources.close();
             throw new SetupException(String.valueOf(e.getMessage()), e);

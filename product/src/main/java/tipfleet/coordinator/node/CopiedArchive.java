@@ -9,7 +9,9 @@ import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.UnclaimedArchiveException;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogGapException;
@@ -18,6 +20,7 @@ import tipfleet.storage.catalog.LogGapException;
  * Fits an archive's history to the chain that a generation is about to begin with. A copy of a live archive is no snapshot, and
  * records may have stopped while sealing went on, so catalogs may be later than that chain. They name blocks that the ledger may now
  * replace, and they would hide every new catalog. They also prove that later tips were served, so only a restore deletes them.
+ * Only a restore {@linkplain ArchiveBinding claims} a backup, too.
  */
 final class CopiedArchive {
     private static final Logger LOG = LoggerFactory.getLogger(CopiedArchive.class);
@@ -26,7 +29,22 @@ final class CopiedArchive {
     private CopiedArchive() {}
 
     /** Says why no generation may begin with that chain, if none may. It then changes nothing. */
-    static Optional<String> fit(ObjectStore archive, Chain seed, Founder founder) throws IOException {
+    static Optional<String> fit(Archive archive, Chain seed, Founder founder) throws IOException {
+        ArchiveBinding binding = new ArchiveBinding(archive);
+        if (!binding.needsClaim(seed)) {
+            return fitCatalogs(archive, seed, founder);
+        } else if (!founder.restoring()) {
+            return Optional.ofNullable(new UnclaimedArchiveException(archive).getMessage());
+        }
+        Optional<String> objection = binding.refusal(seed);
+        objection = objection.isPresent() ? objection : fitCatalogs(archive, seed, founder);
+        if (objection.isEmpty()) {
+            binding.claim();
+        }
+        return objection;
+    }
+
+    private static Optional<String> fitCatalogs(ObjectStore archive, Chain seed, Founder founder) throws IOException {
         List<ArchivedCatalogs.Listed> catalogs = new ArchivedCatalogs(archive, seed).list();
         List<ArchivedCatalogs.Listed> later = catalogs.stream()
                 .takeWhile(catalog -> catalog.settledCount() > seed.settledCount())

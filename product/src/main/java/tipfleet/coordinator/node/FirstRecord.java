@@ -1,6 +1,7 @@
 package tipfleet.coordinator.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.Checkpoint;
@@ -75,6 +76,7 @@ public final class FirstRecord {
 
     /** The archive must have the chain's blocks, and the catalog's runs. */
     public static void publish(Archive archive, Catalog sealed, Chain chain) throws IOException {
+        archive.requireLevel(chain.level(), Duration.ofSeconds(30));
         if (sealed.top() != null) {
             new ArchivedCatalogs(archive, chain).putTwice(sealed);
         }

@@ -43,7 +43,11 @@ public sealed interface ChainEvent {
     record BranchExtended(List<BlockInfo> blocks, List<Finality> marks) implements RewindStep {}
 
     /** The fleet has reached this {@link FeatureLevel}. */
-    record LevelRaised(int level) implements ChainEvent {}
+    record LevelRaised(int level, ImportedPast.@Nullable Import oldImports) implements ChainEvent {
+        public LevelRaised(int level) {
+            this(level, null);
+        }
+    }
 
     /**
      * The tip has moved to this block.

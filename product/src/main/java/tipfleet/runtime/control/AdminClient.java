@@ -92,6 +92,24 @@ public final class AdminClient {
                 node -> api.post(node.resolve("/v1/members/replace"), replacement, Move.class, CHANGE_TIMEOUT));
     }
 
+    /** @param claimed false if the archive was the fleet's own already */
+    public record Claim(boolean claimed) {}
+
+    /** Has the leader claim a backup that has taken the archive's place. Returns whether there was one. */
+    public boolean claimArchive() throws IOException, InterruptedException {
+        try {
+            return firstAnswer(
+                            node -> api.post(node.resolve("/v1/archive/claim"), Map.of(), Claim.class, CHANGE_TIMEOUT))
+                    .claimed();
+        } catch (ApiException e) {
+            // Release 0.8.0 lacks the route, and takes any backup without a claim.
+            if (e.status() == 404) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
     /** Lets every node that can be reached found a generation from the archive, although none has a log. */
     public void restore(RestoreWord word) throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();

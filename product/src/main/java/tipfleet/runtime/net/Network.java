@@ -42,6 +42,7 @@ public final class Network {
     private final Credentials credentials;
     private final FleetIdentity fleet = new FleetIdentity();
     private final PeerLevels levels;
+    private volatile int fleetsLevel = FeatureLevel.BASE;
     private final Consumer<String> tooOld;
     private final InetAddress address;
     private final String advertisedHost;
@@ -101,6 +102,11 @@ public final class Network {
         return fleet;
     }
 
+    /** The feature level that this node last heard of. A restore can take it back. */
+    public int fleetsLevel() {
+        return fleetsLevel;
+    }
+
     public PeerLevels levels() {
         return levels;
     }
@@ -110,6 +116,7 @@ public final class Network {
      * them, the process ends. It never blocks.
      */
     public void fleetReached(int level) {
+        fleetsLevel = level;
         if (level > levels.supported()) {
             tooOld.accept(
                     "the fleet is at feature level %d, and this release supports only level %d. Install the fleet's release"

@@ -1,17 +1,14 @@
 package tipfleet.storage.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.runtime.os.FleetId;
@@ -25,40 +22,56 @@ import tipfleet.runtime.os.SetupException;
  * true. So the marker is read after every listing and every miss, and before every write or deletion. An object that is
  * found needs no such check, as long as its key names its content.
  *
+ * <p>A backup has the fleet's id too, and may lack served blocks or be of a lost history. So for a fleet at {@link FeatureLevel#THREE}
+ * the marker must also be {@linkplain ArchiveMarker#isClaimed claimed}.
+ *
  * <p>The transfer of a file may outlast its timeout if earlier ones have run out of it: see {@link TransferTimes}.
  */
 public final class Archive implements ObjectStore {
-    private static final String MARKER = "tipfleet archive %s\nfleet %s\n";
-    private static final Pattern MARKER_PATTERN =
-            Pattern.compile(MARKER.formatted("([1-" + FeatureLevel.SUPPORTED + "])", "([0-9a-f]{16})"));
-
     private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(5);
 
     private final TransferTimes transfers = new TransferTimes();
     private final ObjectStore store;
     private final Supplier<@Nullable FleetId> fleet;
-
-    /** The marker's version when it was last read. */
-    private volatile int markedLevel = FeatureLevel.ONE;
+    private final IntSupplier level;
 
     private interface Read<T, E extends IOException> {
         T within(Duration timeout) throws E;
     }
 
-    /** @param fleet this node's fleet; the archive is away until that is known */
+    /** For a tool, which may use a backup too. */
     public Archive(ObjectStore store, Supplier<@Nullable FleetId> fleet) {
+        this(store, fleet, () -> FeatureLevel.BASE);
+    }
+
+    /**
+     * @param fleet this node's fleet; the archive is away until that is known
+     * @param level that fleet's feature level
+     */
+    public Archive(ObjectStore store, Supplier<@Nullable FleetId> fleet, IntSupplier level) {
+        this.level = level;
         this.store = store;
         this.fleet = fleet;
     }
 
     /** The same store, for a node of that fleet. */
     public Archive of(FleetId id) {
-        return new Archive(store, () -> id);
+        return new Archive(store, () -> id, level);
+    }
+
+    /** The same store, for a fleet at that feature level. */
+    public Archive at(int fleetsLevel) {
+        return new Archive(store, fleet, () -> fleetsLevel);
+    }
+
+    /** The same store, even if it is a backup. */
+    public Archive claimedOrNot() {
+        return at(FeatureLevel.BASE);
     }
 
     /** The same archive, for small objects that the tip waits for: see {@link HedgedStore}. A folder's disk would only get more to do. */
     public Archive hedged() {
-        return store.mayComeAndGo() ? this : new Archive(new HedgedStore(store), fleet);
+        return store.mayComeAndGo() ? this : new Archive(new HedgedStore(store), fleet, level);
     }
 
     /** The store with no look at the marker, for a read whose result shows by itself whose archive this is. */
@@ -68,27 +81,29 @@ public final class Archive implements ObjectStore {
 
     /** The fleet whose archive this is, or nothing if it has no marker. */
     public Optional<FleetId> marker(Duration timeout) throws ArchiveAwayException {
-        Optional<byte[]> content = store.get(ArchiveKeys.MARKER, timeout);
-        if (content.isEmpty()) {
-            return Optional.empty();
-        }
-        Matcher marker = MARKER_PATTERN.matcher(new String(content.get(), UTF_8));
-        if (!marker.matches()) {
-            throw new ArchiveAwayException(
-                    "the marker of the archive " + store + " is damaged, or a newer tipfleet wrote it");
-        }
-        markedLevel = Integer.parseInt(marker.group(1));
-        return Optional.of(FleetId.parse(marker.group(2)));
+        return readMarker(timeout).map(ArchiveMarker::fleet);
     }
 
-    /**
-     * Makes every node and tool that does not know that {@link FeatureLevel} refuse the archive, by raising the marker's version to it. It costs
-     * nothing if the last call found that done.
-     */
-    public void requireLevel(int level, Duration timeout) throws ArchiveAwayException {
-        if (markedLevel < level) {
-            put(ArchiveKeys.MARKER, MARKER.formatted(level, fleet.get()).getBytes(UTF_8), timeout);
+    /** Makes every node and tool that does not know that {@link FeatureLevel} refuse the archive. From level 3 on, that claims an archive of a lower one. */
+    public void requireLevel(int least, Duration timeout) throws ArchiveAwayException {
+        ArchiveMarker present = ownMarker(timeout);
+        if (present.level() < least) {
+            write(new ArchiveMarker(present.fleet(), least, present.isCopy()), timeout);
         }
+    }
+
+    /** Like {@link #requireLevel}, for a backup of a fleet at that level. Lower levels know no copies, and their releases must still read it. */
+    public void markAsCopy(int sourcesLevel, Duration timeout) throws ArchiveAwayException {
+        ArchiveMarker present = ownMarker(timeout);
+        if (present.level() < sourcesLevel) {
+            write(new ArchiveMarker(present.fleet(), sourcesLevel, sourcesLevel >= FeatureLevel.THREE), timeout);
+        }
+    }
+
+    /** Makes the store the fleet's archive, even if it is a backup. */
+    public void claim(Duration timeout) throws ArchiveAwayException {
+        ArchiveMarker present = ownMarker(timeout);
+        write(new ArchiveMarker(present.fleet(), Math.max(present.level(), FeatureLevel.THREE), false), timeout);
     }
 
     /** Gives a store that has no marker to this fleet. Returns the fleet that has it now, which may be an earlier one. */
@@ -101,23 +116,32 @@ public final class Archive implements ObjectStore {
             throw new SetupException(
                     "the archive " + store + " has other things in it and no marker; give an empty folder or prefix");
         }
-        store.putIfAbsent(
-                ArchiveKeys.MARKER, MARKER.formatted(FeatureLevel.ONE, proposed).getBytes(UTF_8), timeout);
+        store.putIfAbsent(ArchiveKeys.MARKER, new ArchiveMarker(proposed, FeatureLevel.ONE, false).content(), timeout);
         return marker(timeout).orElseThrow(this::unmarked);
     }
 
     /** Returns only if the store answers, and is this fleet's. */
     public void check(Duration timeout) throws ArchiveAwayException {
+        // The level is read first, since a marker that is read before the rise need not be claimed yet.
+        boolean needsClaim = level.getAsInt() >= FeatureLevel.THREE;
+        if (!ownMarker(timeout).isClaimed() && needsClaim) {
+            throw new UnclaimedArchiveException(this);
+        }
+    }
+
+    /** Throws unless the store answers, and has this fleet's id. */
+    public ArchiveMarker ownMarker(Duration timeout) throws ArchiveAwayException {
         FleetId ours = fleet.get();
         if (ours == null) {
             throw new ArchiveAwayException("this node uses no archive until a coordinator has told it the fleet's id");
         }
-        FleetId theirs = marker(timeout).orElseThrow(this::unmarked);
-        if (!theirs.equals(ours)) {
+        ArchiveMarker marker = readMarker(timeout).orElseThrow(this::unmarked);
+        if (!marker.fleet().equals(ours)) {
             throw new ArchiveAwayException(
                     "the archive %s belongs to fleet %s, and this node to fleet %s; check --archive"
-                            .formatted(store, theirs, ours));
+                            .formatted(store, marker.fleet(), ours));
         }
+        return marker;
     }
 
     @Override
@@ -212,6 +236,20 @@ public final class Archive implements ObjectStore {
     @Override
     public String toString() {
         return store.toString();
+    }
+
+    private Optional<ArchiveMarker> readMarker(Duration timeout) throws ArchiveAwayException {
+        Optional<byte[]> content = store.get(ArchiveKeys.MARKER, timeout);
+        Optional<ArchiveMarker> marker = content.flatMap(ArchiveMarker::parse);
+        if (content.isPresent() && marker.isEmpty()) {
+            throw new ArchiveAwayException(
+                    "the marker of the archive " + store + " is damaged, or a newer tipfleet wrote it");
+        }
+        return marker;
+    }
+
+    private void write(ArchiveMarker marker, Duration timeout) throws ArchiveAwayException {
+        claimedOrNot().put(ArchiveKeys.MARKER, marker.content(), timeout);
     }
 
     /** A transfer that runs out of time while the marker answers is slow, and gets longer when it is tried again. */

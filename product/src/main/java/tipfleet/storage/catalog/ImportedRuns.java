@@ -33,12 +33,14 @@ public final class ImportedRuns {
 
     /** Whether the catalog has some heights of that past from another import. */
     public static boolean contradict(Catalog catalog, @Nullable ImportedPast past) {
-        return past != null
-                && past.imports().stream().anyMatch(made -> {
-                    HeightRange heights = new HeightRange(made.firstHeight(), made.lastHeight());
-                    return runs(catalog).stream().anyMatch(heights::meets)
-                            && !identify(catalog, heights).equals(made);
-                });
+        return past != null && past.imports().stream().anyMatch(made -> hasOtherThan(made, catalog));
+    }
+
+    /** Whether the catalog has some of that import's heights, and not just that import's runs for them. */
+    public static boolean hasOtherThan(ImportedPast.Import made, Catalog catalog) {
+        HeightRange heights = new HeightRange(made.firstHeight(), made.lastHeight());
+        return runs(catalog).stream().anyMatch(heights::meets)
+                && !identify(catalog, heights).equals(made);
     }
 
     /** Whether a folder's or a copy's imports are the fleet's. Heights that its past has and its archive lacks count, since this may be their only copy. */

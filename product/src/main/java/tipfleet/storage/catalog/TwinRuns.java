@@ -13,7 +13,8 @@ import tipfleet.storage.run.SortedRun;
 /**
  * Guards the reads of runs that release 0.5.0 may have named. A backup from before a restore by that release can have a <i>twin</i> of
  * such a run: the same name with other content. No such backup has a catalog with a log hash, and none is published until the twins are gone.
- * So a read counts if the archive had such a catalog before it, and still has it afterwards. Any thread may use it.
+ * So a read counts if the archive had such a catalog before it, and still has it afterwards. That last look also reads the marker, which
+ * shows a backup that was copied over the archive. Any thread may use it.
  */
 public final class TwinRuns implements ArchivedRuns.Voucher {
     private final ObjectStore archive;
@@ -26,9 +27,16 @@ public final class TwinRuns implements ArchivedRuns.Voucher {
         this.standing = standing;
     }
 
+    /** A lineage begins at generation 0, unless release 0.5.0 settled the entries before its first start. */
+    public static boolean mayExist(Chain chain) {
+        GenerationStart first =
+                chain.lineage().isEmpty() ? null : chain.lineage().getFirst();
+        return chain.version() != 0 && (first == null || (first.parent() != 0 && first.settledCount() > 0));
+    }
+
     @Override
     public <T> T vouchedFor(SortedRun run, Duration timeout, ArchivedRuns.Read<T> read) throws IOException {
-        if (!mayHaveTwin(run) || catalogs.isBeingUpgraded()) {
+        if (!mayHaveTwin(run) || (catalogs.isBeingUpgraded() && catalogs.level() < FeatureLevel.THREE)) {
             return read.run();
         }
         String witness = catalogs.vettedKey();
@@ -43,17 +51,15 @@ public final class TwinRuns implements ArchivedRuns.Voucher {
         throw new IOException("the archive's " + run + " may be of a history that the fleet has left");
     }
 
-    /** A lineage begins at generation 0, unless release 0.5.0 settled the entries before its first start. */
     private boolean mayHaveTwin(SortedRun run) {
         Chain chain = standing.chain();
-        GenerationStart first =
-                chain.lineage().isEmpty() ? null : chain.lineage().getFirst();
-        if (chain.version() == 0 || chain.logHash() == null || (first != null && first.parent() == 0)) {
+        if (chain.logHash() == null || !mayExist(chain)) {
             return false;
         }
         long offset = run.storedLast() - catalogs.newest().firstHeight();
         return offset >= 0
-                && (first == null || offset < first.settledCount())
+                && (chain.lineage().isEmpty()
+                        || offset < chain.lineage().getFirst().settledCount())
                 && run.format().isFiltered()
                 && Indexes.STANDARD.at(FeatureLevel.BASE).all().contains(run.kind());
     }

@@ -405,30 +405,20 @@ class ArchiveRecordsTest {
         assertThat(archivedLog()).isEqualTo(log);
     }
 
-    /** Releases up to 0.7.0 refuse any other version than 1 of either. */
+    /** Each release refuses any version above its own level. */
     @ParameterizedTest
-    @CsvSource({"0, 1", "1, 1", "2, 2"})
-    void theMarkerAndTheRecordShutOutTheReleasesThatLackTheChainsLevel(int level, int version) throws IOException {
-        byte[] earlierMarker = store.get(ArchiveKeys.MARKER, TIMEOUT).orElseThrow();
+    @CsvSource({"0, 1", "1, 1", "2, 2", "3, 3"})
+    void theRecordShutsOutTheReleasesThatLackTheChainsLevel(int level, int version) throws IOException {
         Chain chain = level == 0 ? Chain.EMPTY : Chain.EMPTY.apply(new ChainEvent.LevelRaised(level));
         Bytes state = StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()));
+        archive.requireLevel(level, TIMEOUT);
 
-        for (int index = 1; index <= 3; index++) {
-            records.writeRecord(new Checkpoint(new LogPosition(1, 1, index), state))
-                    .join();
+        records.writeRecord(new Checkpoint(new LogPosition(1, 1, 1), state)).join();
 
-            assertThat(store.get(ArchiveKeys.MARKER, TIMEOUT).orElseThrow())
-                    .asString()
-                    .startsWith("tipfleet archive " + version);
-            assertThat(store.get(ArchiveKeys.record(1, 1, index), TIMEOUT).orElseThrow())
-                    .asString()
-                    .contains("tipfleet record, version " + version);
-            assertThat(ArchiveRecords.newestChain(archive)).isEqualTo(chain);
-            if (index == 2) {
-                // As when a backup is put back.
-                store.put(ArchiveKeys.MARKER, earlierMarker, TIMEOUT);
-            }
-        }
+        assertThat(store.get(ArchiveKeys.record(1, 1, 1), TIMEOUT).orElseThrow())
+                .asString()
+                .contains("tipfleet record, version " + version);
+        assertThat(ArchiveRecords.newestChain(archive)).isEqualTo(chain);
     }
 
     /** Serves blocks, with a record after each, and returns the entries that they settle. */

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tipfleet.coordinator.node.ArchiveBinding;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -121,6 +122,11 @@ final class StoreFleet implements AutoCloseable {
     private int level = FeatureLevel.BASE;
     private boolean isHashed;
 
+    /** Until then the stores take any archive of this fleet, as they do once a restore has claimed it. */
+    private volatile boolean isBound;
+
+    private ImportedPast.Import oldImports;
+
     boolean leased = true;
     boolean paced;
     boolean busy;
@@ -168,7 +174,7 @@ final class StoreFleet implements AutoCloseable {
         if (!disks.containsKey(id)) {
             disks.put(id, new CrashableDisk(folder.resolve(id)));
         }
-        Archive reached = new Archive(line(id).store(), () -> fleet);
+        Archive reached = new Archive(line(id).store(), () -> fleet, () -> isBound ? level : FeatureLevel.BASE);
         BlockStore store = BlockStore.open(data(id), settings().withDisk(budget(id), 0), reached, this::ask, () -> {});
         if (founded == null) {
             store.upkeep().standAlone();
@@ -241,6 +247,13 @@ final class StoreFleet implements AutoCloseable {
     void raiseLevel(int to) {
         level = to;
         isHashed |= log.isEmpty();
+    }
+
+    /** Rises to level 3 as a leader does. From then on a backup in the archive's place counts as away. */
+    void bind() throws IOException {
+        oldImports = new ArchiveBinding(archive).bind(granted());
+        level = FeatureLevel.THREE;
+        isBound = true;
     }
 
     /** As when the fleet is restored to that chain. */
@@ -341,6 +354,7 @@ final class StoreFleet implements AutoCloseable {
                 .level(level)
                 .logHash(isHashed ? LogHash.EMPTY.plus(log) : null)
                 .past(past)
+                .oldImports(oldImports)
                 .build();
     }
 
