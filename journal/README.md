@@ -71,6 +71,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Sealed history after a rewind](truncated-runs.md) | Readers cut old catalogs themselves, and one cursor hides what a run has above the fork. |
 | [Bulk import](bulk-import.md) | Machines make one plan from the blocks alone, and meet through notes in the archive. |
 | [Binding the archive](binding-the-archive.md) | From feature level 3, a backup counts as away until a restore claims it, and only that claim judges old history. |
+| [Imports do not guess at starting states](marked-imports.md) | A file's first block says whether a state begins there, as every block of an export does. |
 | [The log hash](log-hash.md) | A sum, and not a chain of hashes, names a history. An upgraded fleet's replicas vote on its first value. |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |

@@ -1,6 +1,7 @@
 # An unmarked later starting state brought an account back
 
 Found by models that tested imports. Release 0.7.0 exported a fleet with a past as one chain with no marks. Imported again, the fleet's own state counted as a plain block, and an account that it had dropped kept its old balance.
+Release 0.9.0 [replaced the fix below](../../marked-imports.md).
 
 **What the evidence is.** The old archive knows where the fleet's own blocks begin, so a new export is right. The file alone proves nothing: a state has the bytes of a plain block that lists some accounts needlessly.
 Refusing every block that lacks an earlier account would refuse every ledger. But a state gives itself away: it lists accounts that it did not change, and a publisher has no reason to.

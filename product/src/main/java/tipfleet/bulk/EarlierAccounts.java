@@ -33,7 +33,7 @@ record EarlierAccounts(BulkImport bulk, Blocks blocks) {
                 for (List<Account> accounts :
                         Parallel.map(some, some.size(), block -> read(block).accounts())) {
                     for (Account account : accounts) {
-                        if (settled.add(account.address()) && !isEmpty(account)) {
+                        if (settled.add(account.address()) && !account.equals(Account.unknown(account.address()))) {
                             return Optional.of(account.address());
                         }
                     }
@@ -45,9 +45,5 @@ record EarlierAccounts(BulkImport bulk, Blocks blocks) {
 
     Block read(BlockInfo block) throws IOException {
         return ImportJobs.retrying(() -> SeamAccounts.read(bulk.archive, block));
-    }
-
-    static boolean isEmpty(Account account) {
-        return account.equals(Account.unknown(account.address()));
     }
 }

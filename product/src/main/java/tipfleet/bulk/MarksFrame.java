@@ -9,8 +9,11 @@ public final class MarksFrame {
     /** "TFPS". */
     static final int MAGIC = 0x54465053;
 
-    private static final int VERSION = 1;
-    private static final int BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 1;
+    private static final int VERSION = 2;
+    private static final int BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 2;
+
+    /** It lacks the last byte, since release 0.8.0 wrote no frame before a plain block. */
+    private static final int FIRST_VERSION = 1;
 
     private MarksFrame() {}
 
@@ -25,6 +28,7 @@ public final class MarksFrame {
                         .putLong(marks.part())
                         .putLong(marks.stateFrom())
                         .put((byte) (marks.assumed() ? 1 : 0))
+                        .put((byte) (marks.begins() ? 1 : 0))
                         .array();
     }
 
@@ -34,7 +38,8 @@ public final class MarksFrame {
 
     static StateMarks parse(byte[] frame) throws IOException {
         ByteBuffer fields = ByteBuffer.wrap(frame).position(Integer.BYTES);
-        if (frame.length != BYTES || fields.getInt() != VERSION) {
+        int version = frame.length == BYTES - 1 ? FIRST_VERSION : VERSION;
+        if (frame.length < BYTES - 1 || frame.length > BYTES || fields.getInt() != version) {
             throw new IOException("its marks are damaged, or of a newer release");
         }
         long part = fields.getLong();
@@ -42,6 +47,8 @@ public final class MarksFrame {
         if (part < 0 || stateFrom < 0) {
             throw new IOException("its marks have a negative number");
         }
-        return new StateMarks(part == 0, stateFrom, part, fields.get() != 0);
+        boolean assumed = fields.get() != 0;
+        boolean begins = version == FIRST_VERSION ? part == 0 : fields.get() != 0;
+        return new StateMarks(begins, stateFrom, part, assumed, true);
     }
 }

@@ -119,7 +119,7 @@ final class PastStates {
             throw new SetupException(
                     ("an earlier import began at block %d with no mark, and that block does not list %s, which the older"
                                     + " blocks have. Give that block as an input too: with \"stateBegins\": true if it"
-                                    + " lists every account, or without if it lists only those that it changed")
+                                    + " lists every account, or false if it lists only those that it changed")
                             .formatted(height, dropped.get()));
         }
     }

@@ -97,11 +97,15 @@ class ImportIT {
                 assertThat(Launcher.run("backup", folder.resolve("archive"), folder.resolve("early"))
                                 .status())
                         .isZero();
-                Launcher.Result astray = fleet.run("import", "--archive", folder.resolve("early"), past);
+                Launcher.Result astray =
+                        fleet.run("import", "--trust-marks", "--archive", folder.resolve("early"), past);
                 assertThat(astray.status()).isEqualTo(2);
                 assertThat(astray.err()).contains("and not a copy");
             }
-            Launcher.Result result = fleet.run("import", past);
+            Launcher.Result unmarked = fleet.run("import", past);
+            assertThat(unmarked.status()).isEqualTo(2);
+            assertThat(unmarked.err()).contains("stateBegins", "--trust-marks");
+            Launcher.Result result = fleet.run("import", "--trust-marks", past);
             assertThat(result.status()).as(result.err()).isZero();
             fleet.kill("replica-0");
             fleet.wipe("replica-0");
@@ -126,7 +130,7 @@ class ImportIT {
                                 case 1_000 ->
                                     block.json().put("stateBegins", true).put("stateAssumed", true);
                                 case 1_300 -> block.json().put("stateBegins", true);
-                                default -> block.json();
+                                default -> block.json().put("stateBegins", false);
                             })
                             .toList());
 
@@ -170,8 +174,9 @@ class ImportIT {
 
     private UpFleet importedFleet(int replicas, Path... files) throws Exception {
         Path archive = folder.resolve("archive");
-        Launcher.Result result = Launcher.run(Stream.concat(Stream.of("import", "--archive", archive), Stream.of(files))
-                .toArray());
+        Launcher.Result result =
+                Launcher.run(Stream.concat(Stream.of("import", "--trust-marks", "--archive", archive), Stream.of(files))
+                        .toArray());
         assertThat(result.status()).as(result.err()).isZero();
         return new UpFleet(
                 folder.resolve("imported"), "--archive", archive, "--replicas", replicas, "--ledger", "none");

@@ -86,7 +86,8 @@ class ImportedRoutesIT {
     void bothKindsOfImportGiveThePostedBytes() throws Exception {
         makeLedger();
         Path all = Files.write(folder.resolve("all"), lines);
-        Launcher.Result first = Launcher.run("import", "--archive", folder.resolve("whole-archive"), all);
+        Launcher.Result first =
+                Launcher.run("import", "--trust-marks", "--archive", folder.resolve("whole-archive"), all);
         assertThat(first.status()).as(first.err()).isZero();
 
         try (UpFleet posted = fleet("posted");
@@ -94,7 +95,7 @@ class ImportedRoutesIT {
                 UpFleet below = fleet("below")) {
             post(posted, lines);
             post(below, lines.subList(OWN_FIRST, BLOCKS - 1));
-            Launcher.Result second = below.run("import", all);
+            Launcher.Result second = below.run("import", "--trust-marks", all);
             assertThat(second.status()).as(second.err()).isZero();
             post(below, List.of(lines.getLast()));
 

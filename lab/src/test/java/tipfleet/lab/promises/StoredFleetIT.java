@@ -133,6 +133,8 @@ class StoredFleetIT {
                 .orElseThrow();
 
         Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
+        chain.forEach(block ->
+                block.asObject().put("stateBegins", block.path("height").asLong() == 0));
         JsonNode states = Http.JSON.readTree(STATES.getOrDefault(release, "{}"));
         states.forEachEntry((height, marks) ->
                 chain.get(Integer.parseInt(height)).asObject().setAll(marks.asObject()));

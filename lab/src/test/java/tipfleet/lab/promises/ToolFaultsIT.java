@@ -226,7 +226,7 @@ class ToolFaultsIT {
     }
 
     private ProcessBuilder importOf(Path file) {
-        return Launcher.command("import", "--dir", fleet.directory(), "--jobs", 1, file);
+        return Launcher.command("import", "--trust-marks", "--dir", fleet.directory(), "--jobs", 1, file);
     }
 
     private ProcessBuilder backup() {

@@ -68,7 +68,8 @@ class UndoneImportIT {
     }
 
     private void importPast(UpFleet fleet, Stream<String> lines) throws Exception {
-        Launcher.Result result = fleet.run("import", Files.write(folder.resolve("past"), lines.toList()));
+        Launcher.Result result =
+                fleet.run("import", "--trust-marks", Files.write(folder.resolve("past"), lines.toList()));
         assertThat(result.status()).as(result.err()).isZero();
     }
 
