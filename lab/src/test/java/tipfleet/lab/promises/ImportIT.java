@@ -56,7 +56,7 @@ class ImportIT {
         lines.add(ledger.after(state).toString());
         try (UpFleet fleet = importedFleet(1, Files.write(folder.resolve("blocks"), lines))) {
             Block tip = ledger.after(state);
-            fleet.publish(tip);
+            fleet.publishAndAwaitTip(tip);
             assertRight(fleet, tip);
             for (int count = 0; count < 90; count++) {
                 tip = ledger.after(tip);
