@@ -513,7 +513,7 @@ paths:
           in: query
           description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
-        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head.", schema: {type: boolean}}
+        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head. With later, the block is provisional if it can be, and never moves the head.", schema: {type: string, enum: ['true', 'false', later]}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
@@ -546,7 +546,7 @@ paths:
         '403': {$ref: '#/components/responses/Rejected'}
         '409':
           $ref: '#/components/responses/Rejected'
-          description: The code is unknown_parent, before_first_block, conflicting_block, fork_too_deep, head_moved or too_many_staged.
+          description: The code is unknown_parent, before_first_block, conflicting_block, fork_too_deep, head_moved, marks_needed or too_many_staged.
         '413': {$ref: '#/components/responses/Rejected'}
         '429': {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/Refused'}

@@ -12,6 +12,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [Silence never moves the head](no-timer.md) | No timer ends a fork. One that waits for 30 s makes the ledger lost. |
+| [A return gives its own marks](marks-of-a-return.md) | The fleet remembers no marks of settled blocks, and asks for them. |
 | [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ended a fork early. **Replaced** by [no timer](no-timer.md). |
 | [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |

@@ -21,6 +21,9 @@ Refusing every plain fork would close that too, but an old publisher would stop 
 
 The refusal is needed because viem and ethers show no header. Its cost is that a stray rival on a quiet ledger stops queries until the next block or report.
 
+**`publish` on a pipe.** The trial left an unended branch merely staged, so its dead rival was served with only a header. Posting its blocks plainly is unsafe: a plain post ends a run of `head=false`, and another publisher may have staged the parent.
+So `head=later` stages a block provisionally and can never move the head. The log had those terms already, for the lower blocks of a shared request.
+
 Deleting the timer took about 780 lines from the product: the timer, the feeds' lists of refused blocks, the early refusal of large bodies, and the rules for overtaken posts.
 
 ## Upgrades
@@ -35,3 +38,9 @@ Deleting the timer took about 780 lines from the product: the timer, the feeds' 
 `PostRulesModel` lets a provisional branch become overdue at any moment, and lets the publisher end it, with late copies of every post. With the old `EndBranch` in that place, as `SILENCE_ENDS_A_BRANCH`, it finds half a branch served.
 The rules hold in all 1,783,314 states. That took four minutes on three cores, so the suite counts an overdue branch as one of the ledger's four moves.
 `UnendedBranchIT` shows the hint, the refusal and its end on real processes.
+
+On the finished code the trial gave 0 misses in 231 look-ups for the pause in a fork, and 0 in 174 for the pipe. The refusal began at 30.2 s, and outlasted a kill of every node.
+In an upgrade from 0.8.0, node by node, the timer stopped once the feed was new, and the new nodes replayed its entries.
+
+Of the scripts that show earlier bugs, 20 about forks and marks were run, and pass. `faults-hung-feed-holds-dead-branch` and `suspects-fork-burst-stops-the-tip` relied on the timer, and ran from a copy that gives `head=true`.
+The publisher in `faults-lib` was changed likewise, and its long fault run was not repeated.

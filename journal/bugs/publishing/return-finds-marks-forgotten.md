@@ -19,3 +19,5 @@ Pages of changes beside the settled log would do. Backups, restores and repair w
 **Cost.** Up to 16 digests in each record, on a fleet that has marks and has rewound. Such a return reads those plans once.
 
 **Tests.** `DeepForkIT.aBranchThatARewindLeftKeepsItsMarksHoweverOftenTheyHaveChangedSince`, and the expected failure after it.
+
+**Closed in 0.9.0.** [A return gives its own marks](../../marks-of-a-return.md).
