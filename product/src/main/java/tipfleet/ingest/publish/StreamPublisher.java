@@ -61,7 +61,7 @@ public final class StreamPublisher implements AutoCloseable {
     /**
      * A block that is held back.
      *
-     * @param own the marks that the stream gave it
+     * @param own the marks to post it with
      * @param spent whether the fleet had it as spent when its branch began
      * @param staged the fleet's receipt, if it has been staged already
      */
@@ -157,7 +157,7 @@ public final class StreamPublisher implements AutoCloseable {
             deep = null;
         }
         endsStaged = stageOnly || Boolean.FALSE.equals(next.head());
-        take(next.block(), next.finality(), next.stateFrom());
+        take(next.block(), marksToPost(next), next.stateFrom());
         noteMarks(next);
         long longestLead = Boolean.TRUE.equals(next.head()) ? 0 : RewindRules.MAX_UNATTENDED_DEPTH;
         if (deep != null && !endsStaged && deep.lead() > longestLead) {
@@ -177,6 +177,14 @@ public final class StreamPublisher implements AutoCloseable {
         } else if (mayPause && !last.spent() && !hasOutgrownHead()) {
             stageProvisionally(last);
         }
+    }
+
+    /** The fleet ignores new marks for a block that it has staged or left, so each later block of that branch repeats them. */
+    private Finality marksToPost(BlockJson.Exported next) {
+        Hash parent = next.block().parent();
+        return parent.equals(lineEnd) && (held != null || unserved.contains(parent))
+                ? next.finality().inheriting(lineMarks)
+                : next.finality();
     }
 
     private void noteMarks(BlockJson.Exported next) {
