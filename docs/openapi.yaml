@@ -334,9 +334,6 @@ paths:
         '200': {$ref: '#/components/responses/TokenBalances'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
-        '409':
-          description: The upstream node is anvil, and may have been edited since the tip. Mine a block. It names no block.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/stream:
@@ -516,7 +513,7 @@ paths:
           in: query
           description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
-        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false.", schema: {type: boolean}}
+        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head. With later, the block is provisional if it can be, and never moves the head.", schema: {type: string, enum: ['true', 'false', later]}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
@@ -543,12 +540,13 @@ paths:
                   hash: {$ref: '#/components/schemas/Hash'}
                   status: {type: string, enum: [accepted, staged, tip, abandoned]}
                   storedForMicros: {type: [integer, 'null'], description: How long this feed has had the block's file.}
+                  hint: {type: string, description: "How to make the block the head. It comes only with the status staged, for a post that did not ask for that."}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '403': {$ref: '#/components/responses/Rejected'}
         '409':
           $ref: '#/components/responses/Rejected'
-          description: The code is unknown_parent, before_first_block, conflicting_block, fork_too_deep, head_moved or too_many_staged.
+          description: The code is unknown_parent, before_first_block, conflicting_block, fork_too_deep, head_moved, marks_needed or too_many_staged.
         '413': {$ref: '#/components/responses/Rejected'}
         '429': {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -822,6 +820,29 @@ paths:
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/archive/claim:
+    post:
+      operationId: claimArchive
+      tags: [administration]
+      security: [token: []]
+      summary: Has the leader claim a backup that has taken the archive's place; `tipfleet restore` calls it
+      description: A backup that may be of a lost history gives 409 `other_history`. A node that does not lead gives 503.
+      responses:
+        '200':
+          description: The archive is the fleet's own.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [claimed]
+                properties:
+                  claimed: {type: boolean, description: False if it was the fleet's own already.}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/restore:
     post:
       operationId: restoreCoordinator
@@ -831,7 +852,7 @@ paths:
       parameters:
         - name: force
           in: query
-          description: The nodes that take no part are dead. Without it or `clone`, a node that is not heard, or a record with other addresses or none, gives 409 `nodes_may_be_alive`.
+          description: The fleet's former coordinator nodes are dead. A call without it or `clone` gives 409 `nodes_may_be_alive`.
           schema: {type: boolean}
         - name: clone
           in: query
@@ -1025,13 +1046,13 @@ components:
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/PlacedLogPageAnswer'}}}
     TokenBalances:
-      description: In the order asked.
+      description: In the order asked. If the upstream node is anvil, neither the headers nor the body name a block.
       headers:
-        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
-        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
-        Ledger-Token: {$ref: '#/components/headers/LedgerToken'}
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
-        ETag: {$ref: '#/components/headers/ETag'}
+        ETag: {schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/TokenBalanceListAnswer'}}}
     Etherscan:
       description: A result or an error. With status 429, a refusal. Only a reply from the tip has the block's headers.
@@ -1375,7 +1396,7 @@ components:
         index: {$ref: '#/components/schemas/Count'}
     TokenBalanceListAnswer:
       type: object
-      required: [block, data]
+      required: [data]
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/TokenBalanceList'}

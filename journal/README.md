@@ -11,7 +11,9 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 
 | Entry | Outcome |
 | --- | --- |
-| [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ends a fork early. No fault and no lack of room does. |
+| [Silence never moves the head](no-timer.md) | No timer ends a fork. One that waits for 30 s makes the ledger lost. |
+| [A return gives its own marks](marks-of-a-return.md) | The fleet remembers no marks of settled blocks, and asks for them. |
+| [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ended a fork early. **Replaced** by [no timer](no-timer.md). |
 | [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
@@ -69,6 +71,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Bases for old history](bases.md) | Each index keeps its runs, and gains one base that is derived from them. A run's name says where to read, so a hash takes one read and a list two. |
 | [Sealed history after a rewind](truncated-runs.md) | Readers cut old catalogs themselves, and one cursor hides what a run has above the fork. |
 | [Bulk import](bulk-import.md) | Machines make one plan from the blocks alone, and meet through notes in the archive. |
+| [Binding the archive](binding-the-archive.md) | From feature level 3, a backup counts as away until a restore claims it, and only that claim judges old history. |
+| [Imports do not guess at starting states](marked-imports.md) | A file's first block says whether a state begins there, as every block of an export does. |
 | [The log hash](log-hash.md) | A sum, and not a chain of hashes, names a history. An upgraded fleet's replicas vote on its first value. |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
@@ -142,6 +146,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The feature level](feature-level.md) | A number in the chain turns on new rules and formats. Each handshake names what its ends support, and keeps old releases out. |
 | [Zones](zones.md) | Each zone has its own trees and its own copy of history. A slow or lossy zone is told apart by comparing it with the others, and then treated as dead. |
 | [Regions](regions.md) | Each region has its own fleet, and a client carries its order in a header. Where that cannot tell, the fleet refuses. |
+| [A token in place of a block's name](ledger-token.md) | A token names the fleet since its last restore, which polls prove with the tip. A fleet's own token passes at once. |
 | [Node plumbing](node-plumbing.md) | Messages are CBOR records, a node has three ports, and a folder's label is a file's name. Its rebuild by replay is **replaced** by [starting from the archive](sharing-history.md). |
 | [Roles and rotation](roles-and-rotation.md) | The role lives in the certificate, everything rotates in three steps, and all APIs run on Netty. |
 | [An operator's trial](operator-trial.md) | Under real systemd, the manual's procedures failed no request, but a slow backup could not be restored. [That is mended](seam-faults.md). |

@@ -142,7 +142,7 @@ class ToolFaultsIT {
 
     private void putBack(Random random) throws Exception {
         Thread.sleep(random.nextInt(3_000));
-        archive.putBack(copy);
+        archive.putBack(copy, fleet);
     }
 
     private void killedBackup(Random random) throws Exception {
@@ -226,7 +226,7 @@ class ToolFaultsIT {
     }
 
     private ProcessBuilder importOf(Path file) {
-        return Launcher.command("import", "--dir", fleet.directory(), "--jobs", 1, file);
+        return Launcher.command("import", "--trust-marks", "--dir", fleet.directory(), "--jobs", 1, file);
     }
 
     private ProcessBuilder backup() {
