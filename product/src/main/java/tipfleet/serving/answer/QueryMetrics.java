@@ -44,7 +44,7 @@ public final class QueryMetrics {
 
     private final AtomicInteger failures = new AtomicInteger();
 
-    final Counter coldCalls;
+    public final Counter coldCalls;
 
     /** The port's open connections. */
     public final AtomicInteger connections = new AtomicInteger();
@@ -99,7 +99,7 @@ public final class QueryMetrics {
         return Refusals.FAILED;
     }
 
-    void waitedForGate(int requests, long nanos) {
+    public void waitedForGate(int requests, long nanos) {
         for (int i = 0; i < requests; i++) {
             gateWait.observe(nanos / 1e9);
         }

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.answer.QueryMetrics;
-import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;

@@ -38,7 +38,7 @@ import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.admission.ImportsFirst.Lack;
-import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;

@@ -29,7 +29,7 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.CurrentClient;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.admission.ManualGate;
-import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;

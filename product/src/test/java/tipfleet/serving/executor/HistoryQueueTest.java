@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.SECOND;
@@ -23,6 +23,10 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.ColdReadException;
 import tipfleet.serving.admission.HistoryLimit;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;

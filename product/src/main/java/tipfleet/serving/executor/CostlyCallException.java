@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 /** A call has read too much for a thread that cheap ones share. It is run again where it delays only its like. */
 final class CostlyCallException extends RuntimeException {

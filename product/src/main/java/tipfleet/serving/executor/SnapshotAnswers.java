@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -15,6 +15,10 @@ import tipfleet.serving.admission.HistoryLimit;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.Workers;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.AnswerCache;
 import tipfleet.serving.api.AnswerKey;

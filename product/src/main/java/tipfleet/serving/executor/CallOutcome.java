@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +9,9 @@ import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Passed;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.api.EventStream;

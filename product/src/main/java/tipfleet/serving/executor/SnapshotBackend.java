@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
@@ -22,6 +22,11 @@ import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.query.CostClass;
 
 /** A replica's backend. It takes one event loop's calls through the gate, and then has them answered. */

@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.api.Sample.A9;
@@ -26,6 +26,8 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;
 import tipfleet.serving.gateway.TestGateway;

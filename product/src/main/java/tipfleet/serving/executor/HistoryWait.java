@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import java.util.concurrent.TimeUnit;
 import tipfleet.protocol.Timing;

@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +18,11 @@ import tipfleet.serving.admission.ImportsFirst.Lack;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallDeadline;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;

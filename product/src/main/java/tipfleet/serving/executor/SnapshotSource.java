@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -15,6 +15,7 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
+import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.store.DamagedDataException;

@@ -1,4 +1,4 @@
-package tipfleet.serving.answer;
+package tipfleet.serving.executor;
 
 import io.netty.channel.EventLoop;
 import java.util.Objects;
@@ -13,6 +13,9 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.query.ChainView;

@@ -1,0 +1,2 @@
+/** A replica's backend, which runs calls on its snapshots. */
+package tipfleet.serving.executor;
