@@ -3,6 +3,7 @@ package tipfleet.serving.answer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.Answer;
+import tipfleet.storage.search.NeedSource;
 
 /** One call's own place for its outcome. It gets at most one, on its event loop, and perhaps at once. */
 public interface Recipient {
@@ -28,6 +29,11 @@ public interface Recipient {
      */
     default boolean takes(TipName tip) {
         return true;
+    }
+
+    /** Where the call's needs go: the link of the gateway that sent it. Null if the replica meets them by itself. Ask on the call's loop. */
+    default @Nullable NeedSource needs() {
+        return null;
     }
 
     /** The call now waits for an owner or the archive, and takes none of this machine's time meanwhile. */

@@ -1,0 +1,43 @@
+package tipfleet.storage.search;
+
+import java.util.List;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.run.Head;
+
+/** What a {@link Need} is met with. */
+public sealed interface Supply {
+    /** The result of a search. Only findings that are complete prove that there is nothing more. */
+    record Entries(Findings findings, Extras extras) implements Supply {}
+
+    /** What a base has for a search. */
+    record BaseHead(Head head, Extras extras) implements Supply {}
+
+    /** Bytes that the replica has yet to check. */
+    record Content(Bytes bytes) implements Supply {}
+
+    /** Why a need was not met. None of these means that the ledger lacks anything. */
+    enum Failure implements Supply {
+        /** The archive or the owners were away, busy or too slow. */
+        UNAVAILABLE,
+        /** The archive answered that it has no such part or block. The replica may know only of runs that have been replaced. */
+        MISSING,
+        /** The part failed its checks, or the archive promptly answered the read with an error. The replica has the object examined. */
+        SUSPECT,
+        /** This source does not meet such needs, as when a gateway cannot read the archive. The replica meets it by itself. */
+        DECLINED
+    }
+
+    /**
+     * What a {@link Need.Sequel} has brought.
+     *
+     * @param headers the records of final blocks
+     */
+    record Extras(List<Settled> headers, List<Span> spans) {
+        public static final Extras NONE = new Extras(List.of(), List.of());
+    }
+
+    /** Unchecked bytes from that position in the file of the block with that digest. */
+    record Span(Hash digest, long position, Bytes bytes) {}
+}
