@@ -173,6 +173,19 @@ public final class Archive implements ObjectStore {
         return checkedIfEmpty(left -> store.get(key, offset, length, left), timeout);
     }
 
+    /** A miss is rare, so a thread reads the marker after it. */
+    @Override
+    public CompletableFuture<Optional<byte[]>> read(RangeRead read) {
+        Read<Optional<byte[]>, ArchiveAwayException> again =
+                left -> store.get(read.key(), read.offset(), read.length(), left);
+        CompletableFuture<Optional<byte[]>> first = store.read(read);
+        CompletableFuture<Optional<byte[]>> checked = first.thenCompose(found -> found.isPresent()
+                ? first
+                : Parallel.start(found, miss -> confirmed(miss, Optional::isEmpty, again, read.deadline())));
+        var _ = checked.whenComplete((_, _) -> first.cancel(false));
+        return checked;
+    }
+
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
         Deadline deadline = Deadline.after(transfers.allowed(key, timeout));

@@ -1,7 +1,7 @@
 package tipfleet.storage.archive;
 
-/** The store asks for fewer requests. It may do so for some keys alone, and that is no fault of theirs. */
-final class ArchiveBusyException extends ArchiveAwayException {
+/** The store asks for fewer requests, or too many wait for it. That may hit some keys alone, and is no fault of theirs. */
+public final class ArchiveBusyException extends ArchiveAwayException {
     private static final long serialVersionUID = 1;
 
     ArchiveBusyException(String message) {

@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.Parallel;
 
 /**
- * Whole objects under {@linkplain ArchiveKeys keys}. Any thread may call it, and every call blocks for at most its
+ * Whole objects under {@linkplain ArchiveKeys keys}. Any thread may call it, and no call blocks for longer than its
  * timeout.
  *
  * <p>A write is atomic, and once it returns it is durable and shown by every read and listing. An empty result means
@@ -31,6 +33,22 @@ public interface ObjectStore extends AutoCloseable {
 
     /** The result is shorter than {@code length} only where the object ends. */
     Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException;
+
+    /**
+     * A ranged {@code get} for a query. It never blocks, and the result comes by the deadline. That may be on an event loop, so what follows
+     * it must not block either. Cancel a read that is no longer wanted.
+     *
+     * <p>It fails with an {@link ArchiveBusyException} if the store or this process has too many reads, and otherwise as {@code get} does.
+     */
+    default CompletableFuture<Optional<byte[]>> read(RangeRead read) {
+        return Parallel.start(
+                read,
+                _ -> get(
+                        read.key(),
+                        read.offset(),
+                        read.length(),
+                        read.deadline().left()));
+    }
 
     /**
      * Replaces {@code target} with the object, without syncing it. Unless it returns true, there is no such file after.

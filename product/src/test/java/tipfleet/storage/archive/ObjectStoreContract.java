@@ -10,11 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.runtime.os.CurrentClient;
+import tipfleet.runtime.os.Parallel;
 
 /** What every object store must do. */
 abstract class ObjectStoreContract {
@@ -61,6 +64,36 @@ abstract class ObjectStoreContract {
         assertThat(store.get("digits", 8, 5, TIMEOUT)).contains("89".getBytes(UTF_8));
         assertThat(store.get("digits", 10, 5, TIMEOUT)).contains(new byte[0]);
         assertThat(store.get("digits", 3, 0, TIMEOUT)).contains(new byte[0]);
+    }
+
+    @Test
+    void queryReadsGiveWhatRangedGetsDo() throws IOException {
+        store.put("digits", DIGITS, TIMEOUT);
+
+        assertThat(read(store, "digits", 2, 3)).contains("234".getBytes(UTF_8));
+        assertThat(read(store, "digits", 8, 5)).contains("89".getBytes(UTF_8));
+        assertThat(read(store, "digits", 10, 5)).contains(new byte[0]);
+        assertThat(read(store, "digits", 3, 0)).contains(new byte[0]);
+        assertThat(read(store, "absent", 0, 1)).isEmpty();
+    }
+
+    @Test
+    void queryReadThatMissesWithoutTheMarkerIsAway() throws IOException {
+        Archive archive = Archives.over(store);
+        assertThat(read(archive, "absent", 0, 1)).isEmpty();
+
+        store.delete(ArchiveKeys.MARKER, TIMEOUT);
+
+        assertThatThrownBy(() -> read(archive, "absent", 0, 1)).isInstanceOf(ArchiveAwayException.class);
+    }
+
+    static Optional<byte[]> read(ObjectStore from, String key, long offset, int length) throws IOException {
+        return Parallel.await(from.read(new RangeRead(
+                key,
+                offset,
+                length,
+                CurrentClient.get(),
+                Deadline.after(TIMEOUT).nanos())));
     }
 
     @Test
