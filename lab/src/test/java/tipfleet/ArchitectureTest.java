@@ -38,7 +38,7 @@ class ArchitectureTest {
             Set.of("duty", "parts"),
             Set.of("catalog", "parity"),
             Set.of("cache", "search"),
-            Set.of("build"),
+            Set.of("build", "needs"),
             Set.of("refill", "repair"),
             Set.of("history"),
             Set.of("store"));

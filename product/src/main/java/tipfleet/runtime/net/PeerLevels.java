@@ -27,6 +27,11 @@ public final class PeerLevels {
         return Objects.requireNonNull(link.attr(LEVEL).get(), "the link has made no handshake");
     }
 
+    /** The highest level that both ends of a link support. Each end finds the same. */
+    public int sharedWith(Channel link) {
+        return Math.min(supported, of(link));
+    }
+
     /** The highest level that this node and all that are linked to it support. */
     public int common() {
         return older.stream().mapToInt(PeerLevels::of).min().orElse(supported);

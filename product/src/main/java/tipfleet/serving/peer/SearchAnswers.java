@@ -1,88 +1,62 @@
 package tipfleet.serving.peer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.FairBudget;
-import tipfleet.runtime.os.ColdReadException;
-import tipfleet.runtime.os.PageCache;
-import tipfleet.serving.admission.Workers;
-import tipfleet.serving.answer.Loops;
-import tipfleet.storage.index.Indexes;
-import tipfleet.storage.run.Search;
+import tipfleet.serving.answer.DiskSearches;
+import tipfleet.storage.needs.SearchFrames;
 import tipfleet.storage.search.Findings;
 
-/** Answers one link's searches in their order: on the event loop, unless they must wait for the disk. The loop owns it. */
+/** Answers the searches that one other replica sends. The link's event loop owns it. */
 final class SearchAnswers extends SimpleChannelInboundHandler<ByteBuf> {
-    /** With so many behind one that waits for the disk, the link is not read. */
-    private static final int MOST_UNSENT = 64;
+    /** With so many unanswered, the link is not read. */
+    private static final int MOST_UNANSWERED = 64;
 
-    private static final ThreadLocal<PageCache> PAGE_CACHE = ThreadLocal.withInitial(PageCache::new);
+    private final PeerFrames frames;
+    private final DiskSearches searches;
+    private CompletableFuture<?> lastReply = CompletableFuture.completedFuture(null);
+    private int unanswered;
 
-    private final Function<Search, Findings> history;
-    private final Workers diskReaders;
-    private final Queue<CompletableFuture<Findings>> unsent = new ArrayDeque<>();
+    private SearchAnswers(PeerFrames frames, DiskSearches searches) {
+        this.frames = frames;
+        this.searches = searches;
+    }
 
-    SearchAnswers(Function<Search, Findings> history, Workers diskReaders) {
-        this.history = history;
-        this.diskReaders = diskReaders;
+    static void serve(Channel link, PeerFrames frames, DiskSearches searches) {
+        PeerFrames.receive(link, SearchFrames.LONGEST_SEARCH_BYTES, new SearchAnswers(frames, searches));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        byte[] search = ByteBufUtil.getBytes(frame);
-        var findings = new CompletableFuture<Findings>();
-        unsent.add(findings);
-        try {
-            findings.complete(PAGE_CACHE.get().only(() -> answer(search, history)));
-        } catch (ColdReadException _) {
-            boolean taken = diskReaders.offer(FairBudget.clientOf(context.channel()), 0, () -> {
-                try {
-                    findings.complete(answer(search, history));
-                    Loops.offer(context.channel().eventLoop(), () -> channelReadComplete(context));
-                } catch (RuntimeException e) {
-                    exceptionCaught(context, e);
-                }
-            });
-            if (!taken) {
-                findings.complete(answer(search, Findings::none));
-            }
-        }
-        writeFinished(context);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        writeFinished(context);
-        context.flush();
+        Channel link = context.channel();
+        int number = frames == PeerFrames.NUMBERED ? frame.readInt() : 0;
+        CompletableFuture<Findings> found = searches.answer(frame, FairBudget.clientOf(link), link.eventLoop());
+        unanswered++;
+        lastReply = (frames == PeerFrames.NUMBERED ? found : lastReply.thenCompose(_ -> found))
+                .whenComplete((findings, failure) -> {
+                    if (failure != null) {
+                        exceptionCaught(context, failure);
+                        return;
+                    }
+                    unanswered--;
+                    frames.send(link, number, out -> SearchFrames.write(out, findings));
+                    channelWritabilityChanged(context);
+                });
         channelWritabilityChanged(context);
     }
 
     /** A peer that stops reading is not read either, so its answers cannot pile up here. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable() && unsent.size() < MOST_UNSENT);
+        context.channel().config().setAutoRead(context.channel().isWritable() && unanswered < MOST_UNANSWERED);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         ChannelFailures.logAndClose(context, cause);
-    }
-
-    private void writeFinished(ChannelHandlerContext context) {
-        while (!unsent.isEmpty() && unsent.element().isDone()) {
-            context.write(SearchFrames.encode(unsent.remove().join(), context.alloc()), context.voidPromise());
-        }
-    }
-
-    private static Findings answer(byte[] search, Function<Search, Findings> history) {
-        return SearchFrames.answer(Unpooled.wrappedBuffer(search), Indexes.STANDARD, history);
     }
 }

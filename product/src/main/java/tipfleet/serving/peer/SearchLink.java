@@ -6,9 +6,9 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.flush.FlushConsolidationHandler;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -16,6 +16,7 @@ import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.link.ProtocolSwitch;
+import tipfleet.storage.needs.SearchFrames;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 
@@ -24,22 +25,23 @@ final class SearchLink implements AutoCloseable {
     /** TCP backs off for minutes after a partition, so a link that has been stuck for this long is dialled afresh. */
     private static final long STUCK_NANOS = 2_000_000_000;
 
-    /** The searches of one turn of the loop share a write, up to this many. */
-    private static final int SEARCHES_IN_A_PACKET = 64;
-
     private record Asked(Search search, long askedNanos, Consumer<@Nullable Findings> answer) {}
 
+    private final Network network;
     private final Endpoint endpoint;
     private final Dialer dialer;
-    private final Deque<Asked> unanswered = new ArrayDeque<>();
+    private final SequencedMap<Integer, Asked> unanswered = new LinkedHashMap<>();
     private @Nullable Channel open;
+    private PeerFrames frames = PeerFrames.ORDERED;
+    private int lastNumber;
 
     /** Searches wait for the first connection, but not for a later one: that peer is more likely dead. */
     private boolean hasFailed;
 
     SearchLink(Network network, EventLoop loop, Endpoint endpoint) {
+        this.network = network;
         this.endpoint = endpoint;
-        dialer = network.dialUpgraded(loop, endpoint, this::connecting, SearchFrames.PROTOCOL, this::opened);
+        dialer = network.dialUpgraded(loop, endpoint, this::connecting, PeerFrames.PROTOCOL, this::opened);
     }
 
     Endpoint endpoint() {
@@ -52,7 +54,9 @@ final class SearchLink implements AutoCloseable {
 
     /** For how long the oldest search has gone unanswered. */
     long backlogNanos(long nowNanos) {
-        return unanswered.isEmpty() ? 0 : nowNanos - unanswered.getFirst().askedNanos();
+        return unanswered.isEmpty()
+                ? 0
+                : nowNanos - unanswered.firstEntry().getValue().askedNanos();
     }
 
     /** Returns false if the peer cannot be reached. Otherwise {@code answer} hears later, with null if the link fails. */
@@ -67,9 +71,9 @@ final class SearchLink implements AutoCloseable {
         if (channel == null && hasFailed) {
             return false;
         }
-        unanswered.add(new Asked(search, nowNanos, answer));
+        unanswered.put(++lastNumber, new Asked(search, nowNanos, answer));
         if (channel != null) {
-            channel.writeAndFlush(SearchFrames.encode(search, channel.alloc()), channel.voidPromise());
+            send(channel, lastNumber, search);
         }
         return true;
     }
@@ -81,7 +85,7 @@ final class SearchLink implements AutoCloseable {
     }
 
     private ChannelHandler connecting() {
-        return new ProtocolSwitch(endpoint, SearchFrames.PROTOCOL) {
+        return new ProtocolSwitch(endpoint, PeerFrames.PROTOCOL) {
             @Override
             public void handlerAdded(ChannelHandlerContext context) {
                 context.channel().closeFuture().addListener(_ -> failed());
@@ -91,20 +95,20 @@ final class SearchLink implements AutoCloseable {
 
     private void opened(Channel channel) {
         open = channel;
-        channel.pipeline()
-                .addLast(
-                        new FlushConsolidationHandler(SEARCHES_IN_A_PACKET, true),
-                        SearchFrames.findingsDecoder(),
-                        new Receiving());
-        unanswered.forEach(asked -> channel.write(SearchFrames.encode(asked.search(), channel.alloc())));
-        channel.flush();
+        frames = PeerFrames.of(network, channel);
+        PeerFrames.receive(channel, SearchFrames.LONGEST_FINDINGS_BYTES, new Receiving());
+        new LinkedHashMap<>(unanswered).forEach((number, asked) -> send(channel, number, asked.search()));
+    }
+
+    private void send(Channel channel, int number, Search search) {
+        frames.send(channel, number, out -> SearchFrames.write(out, search));
     }
 
     private void failed() {
         open = null;
         hasFailed = true;
         while (!unanswered.isEmpty()) {
-            unanswered.removeFirst().answer().accept(null);
+            unanswered.pollFirstEntry().getValue().answer().accept(null);
         }
     }
 
@@ -113,8 +117,13 @@ final class SearchLink implements AutoCloseable {
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
             // Frames of a connection that has failed answer searches that were given up.
             if (context.channel().equals(open)) {
-                Findings findings = SearchFrames.decodeFindings(frame);
-                unanswered.removeFirst().answer().accept(findings);
+                int number = frames == PeerFrames.NUMBERED
+                        ? frame.readInt()
+                        : unanswered.firstEntry().getKey();
+                Findings findings = SearchFrames.readFindings(frame);
+                Objects.requireNonNull(unanswered.remove(number), "findings for no search")
+                        .answer()
+                        .accept(findings);
             }
         }
 

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.DiskSearches;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.link.ProtocolSwitch;
 import tipfleet.storage.run.Search;
@@ -18,27 +19,25 @@ import tipfleet.storage.search.Findings;
  */
 public final class SearchUpgrade implements Upgrade {
     private final Network network;
-    private final Function<Search, Findings> history;
-    private final Workers diskReaders;
+    private final DiskSearches searches;
 
     public SearchUpgrade(Network network, Function<Search, Findings> history, Workers diskReaders) {
         this.network = network;
-        this.history = history;
-        this.diskReaders = diskReaders;
+        searches = new DiskSearches(history, diskReaders);
     }
 
     @Override
     public String protocol() {
-        return SearchFrames.PROTOCOL;
+        return PeerFrames.PROTOCOL;
     }
 
     @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
-        ProtocolSwitch.accept(channel, SearchFrames.PROTOCOL);
-        network.acceptUpgraded(channel, SearchFrames.PROTOCOL, proved -> {
+        ProtocolSwitch.accept(channel, PeerFrames.PROTOCOL);
+        network.acceptUpgraded(channel, PeerFrames.PROTOCOL, proved -> {
             // The link is silent while it is idle, so only this finds a peer whose machine has vanished.
             proved.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-            proved.pipeline().addLast(SearchFrames.searchDecoder(), new SearchAnswers(history, diskReaders));
+            SearchAnswers.serve(proved, PeerFrames.of(network, proved), searches);
         });
     }
 }

@@ -1,13 +1,9 @@
-package tipfleet.serving.peer;
+package tipfleet.storage.needs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +14,6 @@ import tipfleet.storage.index.PairIndex;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
-import tipfleet.storage.search.Findings;
 
 class SearchFramesTest {
     private static final Address ACCOUNT = new Address(2, 3, -4);
@@ -28,10 +23,10 @@ class SearchFramesTest {
             ScanRange.up(3, 9, 20).after(4, 2));
 
     @Test
-    void aSearchThatRelease060KnowsKeepsItsBytes() {
+    void aSearchThatRelease080KnowsKeepsItsBytes() {
         Search search = new Search(Indexes.HISTORY, new RunKey(1, Bytes.wrap(ACCOUNT.toBytes())), 9, 8, 7, 6);
 
-        ByteBuf expected = Unpooled.buffer().writeInt(65).writeByte(3).writeLong(1);
+        ByteBuf expected = Unpooled.buffer().writeByte(3).writeLong(1);
         expected.writeLong(2).writeLong(3).writeLong(-4).writeLong(0);
         assertThat(frame(search))
                 .isEqualTo(expected.writeLong(9).writeInt(8).writeLong(7).writeInt(6));
@@ -40,34 +35,23 @@ class SearchFramesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 5})
     void aLongKeyARisingRangeAndABranchArrive(int branch) {
-        List<Search> heard = new ArrayList<>();
+        Search sent = OF_A_PAIR.on(branch);
 
-        SearchFrames.answer(
-                frame(OF_A_PAIR.on(branch)).skipBytes(Integer.BYTES),
-                Indexes.STANDARD.with(PairIndex.PAIRS),
-                search -> {
-                    heard.add(search);
-                    return Findings.none(search);
-                });
-
-        assertThat(heard).containsExactly(OF_A_PAIR.on(branch));
+        assertThat(SearchFrames.readSearch(frame(sent), Indexes.STANDARD.with(PairIndex.PAIRS)))
+                .isEqualTo(sent);
     }
 
     @Test
-    void aPeerThatLacksTheIndexHasSearchedNothing() {
-        Findings found = SearchFrames.answer(
-                frame(OF_A_PAIR).skipBytes(Integer.BYTES), Indexes.STANDARD, _ -> new Findings(List.of(), -1));
+    void aSearchOfAnIndexThatThisReleaseLacksKeepsItsRange() {
+        Search heard = SearchFrames.readSearch(frame(OF_A_PAIR), Indexes.STANDARD);
 
-        assertThat(found.rest(OF_A_PAIR)).isEqualTo(OF_A_PAIR);
-        assertThat(found.complete(OF_A_PAIR)).isFalse();
+        assertThat(heard.kind().isKnown()).isFalse();
+        assertThat(heard.range()).isEqualTo(OF_A_PAIR.range());
     }
 
     private static ByteBuf frame(Search search) {
-        ByteBuf sent = SearchFrames.encode(search, UnpooledByteBufAllocator.DEFAULT);
-        try {
-            return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(sent));
-        } finally {
-            sent.release();
-        }
+        ByteBuf out = Unpooled.buffer();
+        SearchFrames.write(out, search);
+        return out;
     }
 }
