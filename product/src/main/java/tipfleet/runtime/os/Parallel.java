@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Overlaps calls that mostly wait, for the archive or a disk. */
 public final class Parallel {
@@ -62,6 +64,11 @@ public final class Parallel {
             }
             throw e.getCause() instanceof RuntimeException bug ? bug : new IllegalStateException(e);
         }
+    }
+
+    /** What a stage of a future threw, which later stages get wrapped. Null stays null. */
+    public static @Nullable Throwable causeOf(@Nullable Throwable failure) {
+        return failure instanceof CompletionException wrapped ? wrapped.getCause() : failure;
     }
 
     /** Makes the call for each item, so many at a time. After a failure it starts no more, and waits for the others. */

@@ -27,6 +27,9 @@ public final class ArchivedMembers {
     /** A larger member is left out, which bounds a bundle at 64 KiB a block. */
     private static final int LARGEST_MEMBER_BYTES = 64 << 10;
 
+    /** No bundle is longer. A member's digest and frame take less than 1 KiB. */
+    public static final int LONGEST_BUNDLE_BYTES = GROUP_BLOCKS * (LARGEST_MEMBER_BYTES + 1024);
+
     private final ObjectStore archive;
 
     /** The members by their blocks' digests. */
@@ -76,9 +79,12 @@ public final class ArchivedMembers {
 
     /** All that is sound of the bundle that ends at that height. One that is missing is empty, and begins at height 0. */
     public Bundle read(long lastHeight, Duration timeout) throws ArchiveAwayException {
-        List<byte[]> frames = ChecksummedFrames.scan(
-                        archive.get(key(lastHeight), timeout).orElse(new byte[0]))
-                .payloads();
+        return parse(archive.get(key(lastHeight), timeout).orElse(new byte[0]), lastHeight);
+    }
+
+    /** The same, from the bytes under its {@link #key}. */
+    public static Bundle parse(byte[] stored, long lastHeight) {
+        List<byte[]> frames = ChecksummedFrames.scan(stored).payloads();
         if (frames.isEmpty() || frames.getFirst().length != Long.BYTES) {
             return new Bundle(0, Map.of());
         }
@@ -91,7 +97,7 @@ public final class ArchivedMembers {
                 Math.min(lastHeight, ByteBuffer.wrap(frames.getFirst()).getLong()), members);
     }
 
-    private static String key(long lastHeight) {
+    public static String key(long lastHeight) {
         return ArchiveKeys.MEMBERS + "1/" + HexFormat.of().toHexDigits(lastHeight);
     }
 }

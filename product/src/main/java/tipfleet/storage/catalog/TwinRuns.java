@@ -27,8 +27,13 @@ public final class TwinRuns implements ArchivedRuns.Voucher {
     }
 
     @Override
+    public boolean isNeededFor(SortedRun run) {
+        return mayHaveTwin(run) && !catalogs.isBeingUpgraded();
+    }
+
+    @Override
     public <T> T vouchedFor(SortedRun run, Duration timeout, ArchivedRuns.Read<T> read) throws IOException {
-        if (!mayHaveTwin(run) || catalogs.isBeingUpgraded()) {
+        if (!isNeededFor(run)) {
             return read.run();
         }
         String witness = catalogs.vettedKey();

@@ -3,8 +3,8 @@ package tipfleet.storage.parts;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.NativeMemory;
@@ -21,7 +21,12 @@ final class ChunkCache {
 
     private record Place(Part part, long position) {}
 
-    private record Held(MemorySegment memory, ReferenceCount users) {
+    /** A chunk, whose bytes are valid until its user releases it. */
+    record Held(MemorySegment memory, ReferenceCount users) {
+        ByteBuffer bytes() {
+            return memory.asByteBuffer();
+        }
+
         void release() {
             if (users.release()) {
                 NativeMemory.free(memory);
@@ -42,17 +47,11 @@ final class ChunkCache {
         CLEANER.register(this, chunks::invalidateAll);
     }
 
-    /** A copy, or null. */
-    byte @Nullable [] get(Part part, long position) {
+    /** Null if it is not here. Otherwise the caller must release it. */
+    @Nullable
+    Held retain(Part part, long position) {
         Held held = chunks.getIfPresent(new Place(part, position));
-        if (held == null || !held.users().tryRetain()) {
-            return null;
-        }
-        try {
-            return held.memory().toArray(ValueLayout.JAVA_BYTE);
-        } finally {
-            held.release();
-        }
+        return held != null && held.users().tryRetain() ? held : null;
     }
 
     void put(Part part, long position, byte[] chunk) {

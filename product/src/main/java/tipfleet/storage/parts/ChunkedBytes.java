@@ -22,9 +22,15 @@ final class ChunkedBytes implements PartBytes {
         byte[] read(long position, int length) throws IOException;
     }
 
+    /** The same, for chunks that may lie outside the heap. */
+    @FunctionalInterface
+    interface Chunks {
+        ByteBuffer read(long position, int length) throws IOException;
+    }
+
     private final int headBytes;
     private final int chunkBytes;
-    private final Ranges chunks;
+    private final Chunks chunks;
     private final Ranges pages;
     private final Map<Long, ByteBuffer> seen = new HashMap<>();
 
@@ -33,19 +39,23 @@ final class ChunkedBytes implements PartBytes {
     }
 
     ChunkedBytes(int chunkBytes, Ranges ranges) {
-        this(HEAD_BYTES, chunkBytes, ranges, ranges);
+        this(HEAD_BYTES, chunkBytes, chunksOf(ranges), ranges);
     }
 
     /** For the archive, where a directory that follows the header is read with it. */
-    ChunkedBytes(Part part, Ranges chunks, Ranges pages) {
+    ChunkedBytes(Part part, Chunks chunks, Ranges pages) {
         this(Math.max(HEAD_BYTES, part.run().format().frontBytes()), CHUNK_BYTES, chunks, pages);
     }
 
-    private ChunkedBytes(int headBytes, int chunkBytes, Ranges chunks, Ranges pages) {
+    private ChunkedBytes(int headBytes, int chunkBytes, Chunks chunks, Ranges pages) {
         this.headBytes = headBytes;
         this.chunkBytes = chunkBytes;
         this.chunks = chunks;
         this.pages = pages;
+    }
+
+    static Chunks chunksOf(Ranges ranges) {
+        return (position, length) -> ByteBuffer.wrap(ranges.read(position, length));
     }
 
     static Ranges rangesOf(FileChannel file) {
@@ -65,7 +75,7 @@ final class ChunkedBytes implements PartBytes {
         int at = offsetInChunk(position);
         ByteBuffer chunk = seen.get(position - at);
         if (chunk == null) {
-            chunk = ByteBuffer.wrap(chunks.read(position - at, position < headBytes ? headBytes : chunkBytes));
+            chunk = chunks.read(position - at, position < headBytes ? headBytes : chunkBytes);
             seen.put(position - at, chunk);
         }
         require(at + Long.BYTES, chunk.capacity());

@@ -33,7 +33,8 @@ final class ReadAhead implements ChunkedBytes.Ranges {
             fetch(position, length);
         }
         int from = Math.clamp(position - start, 0, held.length);
-        return Arrays.copyOfRange(held, from, Math.min(held.length, from + length));
+        int to = Math.min(held.length, from + length);
+        return to - from == held.length ? held : Arrays.copyOfRange(held, from, to);
     }
 
     private void fetch(long position, int length) throws IOException {

@@ -27,10 +27,12 @@ public final class HeightBitmap {
     }
 
     static HeightBitmap of(RunCursor entry) {
-        return new HeightBitmap(
-                entry.height,
-                entry.bytes[entry.valueAt],
-                BitSet.valueOf(ByteBuffer.wrap(entry.bytes, entry.valueAt + 1, entry.valueLength - 1)));
+        return of(entry.height, ByteBuffer.wrap(entry.bytes, entry.valueAt, entry.valueLength));
+    }
+
+    /** The one with that {@link #top} and {@link #toValue value}. */
+    public static HeightBitmap of(long top, ByteBuffer value) {
+        return new HeightBitmap(top, value.get(), BitSet.valueOf(value));
     }
 
     /** The height of the newest entry that it stands for, or -1. */
@@ -70,7 +72,7 @@ public final class HeightBitmap {
         return lower;
     }
 
-    byte[] toValue() {
+    public byte[] toValue() {
         byte[] bits = cells.toByteArray();
         return ByteBuffer.allocate(1 + bits.length)
                 .put((byte) cellBits)

@@ -2,6 +2,7 @@ package tipfleet.storage.parts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,9 +22,10 @@ class ChunkCacheTest {
         new SplittableRandom(1).ints(100_000, 0, 16).parallel().forEach(position -> {
             byte[] chunk = new byte[2048];
             Arrays.fill(chunk, (byte) position);
-            byte[] kept = cache.get(PART, position);
+            ChunkCache.Held kept = cache.retain(PART, position);
             if (kept != null) {
-                assertThat(Arrays.equals(kept, chunk)).isTrue();
+                assertThat(kept.bytes().mismatch(ByteBuffer.wrap(chunk))).isEqualTo(-1);
+                kept.release();
                 hits.increment();
             }
             cache.put(PART, position, chunk);

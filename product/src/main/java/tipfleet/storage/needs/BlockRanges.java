@@ -1,0 +1,80 @@
+package tipfleet.storage.needs;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.shard.HistoryHosts;
+import tipfleet.storage.index.BlockBytesIndex;
+import tipfleet.storage.run.RunKey;
+import tipfleet.storage.run.ScanRange;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.search.Need.BlockRange;
+
+/**
+ * Reads block files at their {@link HistoryHosts}, or else in the archive. Hosts are asked by searches of {@link BlockBytesIndex}. Nothing
+ * vouches for the bytes but the file's own checksums, which the replica checks, so none are cached here. Any thread may use it.
+ */
+final class BlockRanges {
+    private static final int MOST_REPORTED = 4096;
+
+    /** A host needs a few seconds to verify a file and fetch it again. */
+    private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
+
+    private final ArchiveReads archive;
+
+    /** The digests of the blocks whose bytes have lately failed a replica's check. */
+    private final Cache<Hash, Boolean> reported = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MOST_REPORTED)
+            .expireAfterWrite(REPORT_INTERVAL)
+            .build();
+
+    BlockRanges(ArchiveReads archive) {
+        this.archive = archive;
+    }
+
+    CompletableFuture<Bytes> read(BlockRange range, OpenRound round) {
+        BlockInfo block = range.block();
+        List<String> hosts = round.keepers.hosts(HistoryHosts.slotOfBlock(block.height()));
+        if (range.afterDamage() && reported.asMap().putIfAbsent(block.digest(), true) == null) {
+            // A read of no bytes has a host verify its file.
+            for (String host : hosts) {
+                var _ = round.keepers.ask(List.of(host), search(block, 0, 0));
+            }
+        }
+        if (range.length() == 0) {
+            return CompletableFuture.completedFuture(Bytes.EMPTY);
+        } else if (hosts.isEmpty() || reported.getIfPresent(block.digest()) != null) {
+            return inArchive(range, round);
+        }
+        return round.ask(hosts, search(block, range.position(), range.length()))
+                .handle((found, failure) -> failure != null || found.entries().isEmpty()
+                        ? Bytes.EMPTY
+                        : found.entries().getFirst().value())
+                .thenCompose(hosted -> hosted.length() == range.length()
+                        ? CompletableFuture.completedFuture(hosted)
+                        : inArchive(range, round));
+    }
+
+    private CompletableFuture<Bytes> inArchive(BlockRange range, OpenRound round) {
+        return archive.block(range.block(), range.position(), range.length(), round)
+                .thenApply(Bytes::wrap);
+    }
+
+    private static Search search(BlockInfo block, long position, int length) {
+        ByteBuffer key = block.digest()
+                .write(ByteBuffer.allocate(BlockBytesIndex.INSTANCE.keyBytes()))
+                .putLong(position)
+                .putInt(length);
+        return new Search(
+                BlockBytesIndex.INSTANCE,
+                new RunKey(0, Bytes.wrap(key.array())),
+                ScanRange.down(block.height(), block.height(), 1));
+    }
+}
