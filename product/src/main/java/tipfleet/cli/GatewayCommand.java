@@ -1,5 +1,6 @@
 package tipfleet.cli;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.URI;
@@ -70,7 +71,10 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--port", defaultValue = "8080", description = "The port to listen on.")
     private int port;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: a third of the cores, but from 2 to 4.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Threads that serve clients. Default: a third of the cores, but from 2 to 4.")
     private @Nullable Integer threads;
 
     @Option(
@@ -139,15 +143,17 @@ final class GatewayCommand implements Callable<Integer> {
             Resources open = new Resources();
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
-            TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
+            EventLoop hub = (loops == 1 ? group : Transport.eventLoops("hub", 1)).next();
+            open.add(() -> Transport.stop(hub.parent()));
+            TipPolls polls = open.add(TipPolls.start(network, hub, seats));
             open.add(new MovedSeatSearch(network, group.next(), seats));
             Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
             var extensions = new Gateway.Extensions(
-                    (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
+                    (loop, fleet) -> node == null ? fleet : node.inFrontOf(fleet, loop),
                     List.of(new WebSocketUpgrade()));
             AtomicBoolean rewinding = new AtomicBoolean();
             Gateway gateway = open.add(new Gateway(
-                    settings, network, TipProofs.of(polls, rewinding::get), extensions, group, System::nanoTime));
+                    settings, network, TipProofs.of(polls, rewinding::get), extensions, group, hub, System::nanoTime));
             open.add(
                     list != null
                             ? follow(list, gateway)

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param <T> names a tip
  */
 public final class AnswerCache<T> {
-    private static final int MAX_BYTES = 32 << 20;
+    public static final int MAX_BYTES = 32 << 20;
+    public static final int MAX_ENTRIES = 8192;
+
     private static final int MAX_BYTES_OF_ALL = 256 << 20;
     private static final int MAX_BODY_BYTES = 128 << 10;
-    private static final int MAX_ENTRIES = 8192;
-    private static final int REMEMBERED_MISSES = 65_536;
 
     /** Room is given back this seldom, since growing again copies the bodies on the event loop. */
     static final int TIPS_PER_SHRINK = 64;
@@ -27,9 +27,7 @@ public final class AnswerCache<T> {
 
     private final Map<Object, Entry> entries = new HashMap<>();
     private final ByteBuf bodies;
-
-    /** Hash codes of recent misses. Most keys never come again, and are not worth a copy. */
-    private final int[] missed = new int[REMEMBERED_MISSES];
+    private final RecentMisses misses = new RecentMisses();
 
     private @Nullable T tip;
     private long tips;
@@ -42,10 +40,6 @@ public final class AnswerCache<T> {
     /** One of so many in a process. */
     public AnswerCache(int caches) {
         bodies = Unpooled.directBuffer(0, Math.clamp(MAX_BYTES_OF_ALL / caches, MAX_BODY_BYTES, MAX_BYTES));
-    }
-
-    public boolean has(T at, Object query) {
-        return find(at, query) != null;
     }
 
     /** The body is valid until the next use of the cache. */
@@ -68,11 +62,8 @@ public final class AnswerCache<T> {
 
     /** Offers the answer to a query that {@link #get} has missed. */
     public void offer(T at, Object query, Answer answer) {
-        int hash = query.hashCode();
-        int slot = Math.floorMod(hash, missed.length);
         int length = answer.body().remaining();
-        if (missed[slot] != hash || !at.equals(tip) || length > MAX_BODY_BYTES) {
-            missed[slot] = hash;
+        if (!misses.isRepeat(query) || !at.equals(tip) || length > MAX_BODY_BYTES) {
             return;
         }
         if (entries.size() == MAX_ENTRIES || length > bodies.maxWritableBytes()) {

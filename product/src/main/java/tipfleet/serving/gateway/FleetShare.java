@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import tipfleet.protocol.chain.Endpoint;
@@ -11,10 +12,22 @@ import tipfleet.protocol.shard.Owners;
  * @param linked the query ports to keep links to
  * @param cellParts for each cell, the part of this gateway's calls that should go there. A cell that is linked and has
  *     none is a spare, for hedges and faults
+ * @param cellSizes for each cell, how many replicas its load was meant for
  * @param inOtherZones the replicas that are known to be in another zone than this gateway
  */
-record FleetShare(List<Endpoint> linked, Owners owners, List<Double> cellParts, Set<String> inOtherZones) {
-    static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), Set.of());
+record FleetShare(
+        List<Endpoint> linked,
+        Owners owners,
+        List<Double> cellParts,
+        List<Integer> cellSizes,
+        Set<String> inOtherZones) {
+    static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), List.of(0), Set.of());
+
+    /** The same with the replicas that an operator has listed, which are taken to be spread evenly over the cells. */
+    FleetShare limitedTo(List<Endpoint> listed) {
+        List<Integer> sizes = Collections.nCopies(cellParts.size(), listed.size() / cellParts.size());
+        return new FleetShare(listed, owners, cellParts, sizes, inOtherZones);
+    }
 
     /** The cell for a call, given a random number from 0 to 1. */
     int cellAt(double draw) {

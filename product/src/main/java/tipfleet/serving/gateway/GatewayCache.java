@@ -1,6 +1,8 @@
 package tipfleet.serving.gateway;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.answer.Call;
@@ -9,15 +11,22 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.AnswerCache;
 import tipfleet.serving.api.AnswerKey;
 import tipfleet.serving.api.ParsedCall;
+import tipfleet.serving.api.RecentMisses;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 
-/** One event loop's answers to REST queries and small JSON-RPC calls. A reply is kept without its id, and given out with the asker's. */
+/**
+ * The answers to REST queries and small JSON-RPC calls that were asked more than once at the present tip. A reply is kept without its id, and given
+ * out with the asker's. It keeps the bodies that came from the links, which nobody changes, so any thread may read what it gives out. The hub owns it.
+ */
 final class GatewayCache {
     /** Whether a result may come in parts decides its limits, and so its reply. */
     private record RpcKey(Object call, String position) {}
 
-    private final AnswerCache<TipId> answers = new AnswerCache<>();
+    private final Map<Object, Answer> answers = new HashMap<>();
+    private final RecentMisses misses = new RecentMisses();
+    private @Nullable TipId keptTip;
+    private int bytes;
     private int level;
 
     /** The feature level that the answers are of. */
@@ -29,27 +38,26 @@ final class GatewayCache {
     void setLevel(int replicasLevel) {
         if (level != replicasLevel) {
             level = replicasLevel;
-            answers.clear();
+            clear();
         }
     }
 
-    boolean has(TipId tip, Call call) {
-        Object key = keyOf(call);
-        return key != null && answers.has(tip, key);
-    }
-
-    /** The body is valid until the next use of the cache. */
     @Nullable
     Answer get(TipId tip, Call call) {
+        if (!tip.equals(keptTip)) {
+            keptTip = tip;
+            clear();
+        }
         Object key = keyOf(call);
-        Answer kept = key == null ? null : answers.get(tip, key);
+        Answer kept = key == null ? null : answers.get(key);
         ParsedCall parsed = parsedRpc(call);
         if (kept == null || parsed == null) {
-            return kept;
+            return kept == null ? null : new Answer(kept.status(), kept.body().duplicate());
         }
         byte[] start = parsed.replyStart();
         ByteBuffer body = ByteBuffer.allocate(start.length + kept.body().remaining());
-        return new Answer(kept.status(), body.put(start).put(kept.body()).flip());
+        return new Answer(
+                kept.status(), body.put(start).put(kept.body().duplicate()).flip());
     }
 
     /**
@@ -60,22 +68,35 @@ final class GatewayCache {
     void offer(TipId tip, int askedLevel, Call call, Answer answer) {
         Object key = keyOf(call);
         ByteBuffer body = answer.body();
-        if (key == null || askedLevel != level || body.remaining() > Recipient.PIECE_BYTES) {
+        if (key == null
+                || askedLevel != level
+                || !tip.equals(keptTip)
+                || body.remaining() > Recipient.PIECE_BYTES
+                || !misses.isRepeat(key)) {
             return;
         }
         ParsedCall parsed = parsedRpc(call);
         if (parsed == null) {
-            answers.offer(tip, key, answer);
+            keep(key, new Answer(answer.status(), body.duplicate()));
             return;
         }
         ByteBuffer start = ByteBuffer.wrap(parsed.replyStart());
         if (answer.status() == Status.OK && body.mismatch(start) == start.limit()) {
-            answers.offer(tip, key, new Answer(Status.OK, body.slice().position(start.limit())));
+            keep(key, new Answer(Status.OK, body.slice().position(start.limit())));
         }
     }
 
-    void release() {
-        answers.release();
+    private void keep(Object key, Answer answer) {
+        if (answers.size() == AnswerCache.MAX_ENTRIES || bytes > AnswerCache.MAX_BYTES) {
+            clear();
+        }
+        answers.put(key, answer);
+        bytes += answer.body().capacity();
+    }
+
+    private void clear() {
+        answers.clear();
+        bytes = 0;
     }
 
     private static @Nullable Object keyOf(Call call) {

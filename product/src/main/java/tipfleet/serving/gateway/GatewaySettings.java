@@ -10,6 +10,7 @@ import tipfleet.serving.http.TrustedProxies;
  * How a gateway listens.
  *
  * @param port 0 for any that is free
+ * @param threads those that serve clients. With more than one, the hub has a thread of its own besides
  * @param drainTime how long it goes on answering, unready, when it is stopped
  * @param serveLost whether clients are answered while the ledger is lost
  */
@@ -34,10 +35,7 @@ public record GatewaySettings(
         require("--max-connections", connections, 1, MAX_CONNECTIONS);
     }
 
-    /**
-     * Each thread has its own links and cache, so every further one means more packets and fewer hits. The kernel needs more
-     * cores for those packets than the threads do. journal/gateway-cores.md has the figures.
-     */
+    /** Threads that are each nearly idle spend their time on waking up. journal/gateway-cores.md has the figures. */
     public static int defaultThreads(int cores) {
         return Math.min(cores, Math.clamp(cores / 3, 2, 4));
     }

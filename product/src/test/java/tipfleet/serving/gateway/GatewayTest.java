@@ -39,8 +39,8 @@ import tipfleet.serving.http.Wire;
 class GatewayTest {
     private static final int THREADS = 2;
 
-    /** Connections go to the loops in turn, and each loop keeps an answer the second time. */
-    private static final int CALLS_UNTIL_CACHED = 2 * THREADS;
+    /** An answer is kept the second time, whichever loops the requests came to. */
+    private static final int CALLS_UNTIL_CACHED = 2;
 
     private static final String BODY = "{\"jsonrpc\":\"2.0\",\"id\":7,\"method\":\"eth_blockNumber\"}";
     private static final String CALL = Wire.post("/rpc", BODY);
@@ -279,7 +279,7 @@ class GatewayTest {
     void queryThatItsReplicaHasPassedIsLeftToItForAWhile() throws IOException {
         onlyFirst();
         // At the shortest delay, any hiccup of this machine would count as the replica's stall.
-        front.hedgeAfter(HedgedCall.LONG_WORK_NANOS / 2);
+        front.hedgeAfter(Attempt.LONG_WORK_NANOS / 2);
         first.mood = Mood.STUCK;
         long sentNanos = front.clock.getAsLong();
         try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
@@ -290,20 +290,20 @@ class GatewayTest {
             front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
 
             assertThat(client.read().body()).isEqualTo("second 1 /v1/blocks/1");
-            assertThat(front.clock.getAsLong() - sentNanos).isGreaterThan(HedgedCall.LONG_WORK_NANOS);
+            assertThat(front.clock.getAsLong() - sentNanos).isGreaterThan(Attempt.LONG_WORK_NANOS);
         }
     }
 
     @Test
     void loneQueryThatWaitsForTheArchiveIsLeftToItsReplicaForAWhile() throws IOException {
-        front.hedgeAfter(HedgedCall.LONG_WORK_NANOS / 2);
+        front.hedgeAfter(Attempt.LONG_WORK_NANOS / 2);
         first.mood = Mood.WORKING;
 
         eventually().until(() -> {
             int calls = first.calls.get();
             long sentNanos = front.clock.getAsLong();
             front.send(get("/v1/blocks/" + ThreadLocalRandom.current().nextInt(1 << 30)));
-            return first.calls.get() > calls && front.clock.getAsLong() - sentNanos > HedgedCall.LONG_WORK_NANOS;
+            return first.calls.get() > calls && front.clock.getAsLong() - sentNanos > Attempt.LONG_WORK_NANOS;
         });
     }
 
@@ -341,7 +341,7 @@ class GatewayTest {
             first.answerKept();
 
             assertThat(client.read().body()).isEqualTo("first 1 /rpc" + BODY);
-            assertThat(first.links()).isEqualTo(THREADS);
+            assertThat(first.links()).isEqualTo(1);
         }
     }
 
@@ -559,7 +559,7 @@ class GatewayTest {
         eventually().until(() -> second.links() == 0);
         second.mood = Mood.UNREADY;
         front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
-        eventually().until(() -> second.links() == THREADS);
+        eventually().until(() -> second.links() == 1);
         try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
             eventually().until(first::isKeepingACall);
             first.callKeptCostly();

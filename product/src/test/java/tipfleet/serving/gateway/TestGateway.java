@@ -7,13 +7,12 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.hedge.Hedging;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.net.Network;
@@ -43,8 +42,8 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     final PauselessClock clock = new PauselessClock();
 
     private final EventLoopGroup loops;
+    private final EventLoop hub;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final Map<EventLoop, Forwarder> forwarders = new ConcurrentHashMap<>();
     private final AtomicLong nextPoll = new AtomicLong(1);
     private volatile PollResult latest = PollResult.NONE;
 
@@ -60,6 +59,7 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     private TestGateway(int threads, Network network, boolean serveLost, Supplier<TipId> tip, Endpoint... replicas) {
         this.tip = tip;
         loops = Transport.eventLoops("test-gateway", threads);
+        hub = (threads == 1 ? loops : Transport.eventLoops("test-hub", 1)).next();
         var settings = new GatewaySettings(
                 "127.0.0.1",
                 0,
@@ -69,13 +69,8 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 Duration.ZERO,
                 serveLost,
                 TrustedProxies.parse(List.of("127.0.0.8/30")));
-        var extensions = new Gateway.Extensions(
-                (loop, forwarder) -> {
-                    forwarders.put(loop, forwarder);
-                    return byOurClock(forwarder);
-                },
-                List.of(new WebSocketUpgrade()));
-        gateway = new Gateway(settings, network, this, extensions, loops, clock);
+        var extensions = new Gateway.Extensions((_, fleet) -> byOurClock(fleet), List.of(new WebSocketUpgrade()));
+        gateway = new Gateway(settings, network, this, extensions, loops, hub, clock);
         if (replicas.length > 0) {
             gateway.setReplicas(List.of(replicas));
         }
@@ -111,14 +106,15 @@ public final class TestGateway implements AutoCloseable, TipProofs {
         TestServer.eventually().until(() -> metric("replicas_ready") == replicas);
     }
 
-    /** Makes every loop believe that answers have been slow enough for this delay. */
+    /** Makes the hub believe that answers have been slow enough for this delay. */
     void hedgeAfter(long nanos) {
-        forwarders.forEach((loop, forwarder) -> loop.submit(() -> {
-                    while (forwarder.hedging.delayNanos() < nanos) {
-                        forwarder.hedging.answered(nanos);
+        Hedging hedging = gateway.hub.forwarder.hedging;
+        hub.submit(() -> {
+                    while (hedging.delayNanos() < nanos) {
+                        hedging.answered(nanos);
                     }
                 })
-                .syncUninterruptibly());
+                .syncUninterruptibly();
     }
 
     public double metric(String name) throws IOException {
@@ -151,11 +147,12 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     public void close() {
         holdingPolls = false;
         gateway.close();
+        Transport.stop(hub.parent());
         Transport.stop(loops);
     }
 
     /** The port has dated each call by the real clock. */
-    private Backend byOurClock(Forwarder forwarder) {
+    private Backend byOurClock(Backend replicas) {
         InvocationHandler redating = (_, method, arguments) -> {
             if (arguments != null && arguments[0] instanceof Call call) {
                 arguments[0] = new Call(
@@ -166,7 +163,7 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                         call.client(),
                         CallDeadline.since(clock.getAsLong()));
             }
-            return method.invoke(forwarder, arguments);
+            return method.invoke(replicas, arguments);
         };
         return (Backend)
                 Proxy.newProxyInstance(Backend.class.getClassLoader(), new Class<?>[] {Backend.class}, redating);

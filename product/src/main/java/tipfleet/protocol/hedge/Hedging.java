@@ -1,4 +1,4 @@
-package tipfleet.serving.gateway;
+package tipfleet.protocol.hedge;
 
 /**
  * When an attempt is late. Pure.
@@ -7,7 +7,7 @@ package tipfleet.serving.gateway;
  * are common. The multiple grows while many calls are hedged, since they then meet only this fleet's usual jitter. It is
  * bounded, so that a long stall is hedged however common it is.
  */
-final class Hedging {
+public final class Hedging {
     static final long SHORTEST_DELAY_NANOS = 2_000_000;
 
     /** A call's deadlines are looked at only once it is late. One that waits for a poll and then this long is still in time. */
@@ -29,16 +29,16 @@ final class Hedging {
     private double medianNanos = SHORTEST_DELAY_NANOS;
     private double stretch = 1;
 
-    void answered(long tookNanos) {
+    public void answered(long tookNanos) {
         medianNanos = Math.max(1, medianNanos * (tookNanos > medianNanos ? 1 + STEP : 1 - STEP));
         stretch = Math.max(1, stretch * (1 - STRETCH_STEP / ANSWERS_FOR_A_HEDGE));
     }
 
-    void hedged() {
+    public void hedged() {
         stretch = Math.min(MOST_STRETCH, stretch * (1 + STRETCH_STEP));
     }
 
-    long delayNanos() {
+    public long delayNanos() {
         return (long) Math.min(
                 stretch * Math.max(MEDIANS_UNTIL_LATE * medianNanos, SHORTEST_DELAY_NANOS), LONGEST_DELAY_NANOS);
     }

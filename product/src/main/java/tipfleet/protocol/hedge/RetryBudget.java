@@ -1,10 +1,10 @@
-package tipfleet.serving.gateway;
+package tipfleet.protocol.hedge;
 
 /**
  * Pays for every attempt after a call's first, so that trouble cannot multiply the fleet's load. Answers fill it, and not
  * requests, which in an overload are several times as many. Pure.
  */
-final class RetryBudget {
+public final class RetryBudget {
     static final int ANSWERS_FOR_AN_ATTEMPT = 10;
 
     /** Stalls come in bursts, since every replica receives a block at the same time. */
@@ -15,15 +15,15 @@ final class RetryBudget {
 
     private int credit = (RESERVE + 10) * ANSWERS_FOR_AN_ATTEMPT;
 
-    void earn(int answers) {
+    public void earn(int answers) {
         credit = Math.min(credit + answers, (RESERVE + MOST_SAVED) * ANSWERS_FOR_AN_ATTEMPT);
     }
 
-    boolean canPay(boolean fromReserve) {
+    public boolean canPay(boolean fromReserve) {
         return credit >= ((fromReserve ? 0 : RESERVE) + 1) * ANSWERS_FOR_AN_ATTEMPT;
     }
 
-    void pay() {
+    public void pay() {
         credit -= ANSWERS_FOR_AN_ATTEMPT;
     }
 }

@@ -1,4 +1,4 @@
-package tipfleet.serving.gateway;
+package tipfleet.protocol.hedge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,102 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoop;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.net.FairBudget;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.ShortSlices;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.link.Link;
+import tipfleet.serving.link.ReplicaLink;
+
+/**
+ * The one thread of a gateway that has its links, cache, queues and hedges. A replica so has one link for each gateway, and the calls of all the
+ * gateway's clients share its packets. This class gives the {@link Forwarder} that thread, and the network.
+ */
+public final class Hub implements AutoCloseable {
+    /** Large answers that are arriving. Those that have arrived are counted with their clients' connections. */
+    private static final long ARRIVING_BYTES = 192 << 20;
+
+    final Forwarder forwarder;
+    final ReplicaSet replicas;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final LongSupplier clock;
+    private final FairBudget largeAnswers = new FairBudget(ARRIVING_BYTES);
+    private final Future<?> sweeps;
+    private @Nullable Shards shards;
+
+    Hub(EventLoop loop, Network network, TipProofs polls, LongSupplier clock) {
+        this.loop = loop;
+        this.network = network;
+        this.clock = clock;
+        forwarder = new Forwarder(new Host(), polls, new SplittableRandom());
+        replicas = new ReplicaSet(network.zone(), () -> forwarder.pool.summary().health(), clock);
+        loop.execute(ShortSlices::forCallingThread);
+        sweeps = loop.scheduleWithFixedDelay(
+                Lifecycle.orCrash(forwarder::sweep), 0, Forwarder.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    /** Whether a query would be answered now, as far as is known. Any thread may ask. */
+    boolean isReady() {
+        return forwarder.pool.summary().ready() && forwarder.proofs.lastTip() != null && !replicas.standsAside();
+    }
+
+    @Override
+    public void close() {
+        sweeps.cancel(false);
+        replicas.close();
+        Loops.offer(loop, forwarder.pool::close);
+    }
+
+    private final class Host implements Forwarder.Host {
+        @Override
+        public long nowNanos() {
+            return clock.getAsLong();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            Loops.offer(loop, Lifecycle.orCrash(task));
+        }
+
+        @Override
+        public void schedule(Runnable task, long delayNanos) {
+            if (!loop.isShuttingDown()) {
+                loop.schedule(Lifecycle.orCrash(task), delayNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+
+        @Override
+        public Link dial(Endpoint replica, Runnable heard) {
+            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard);
+        }
+
+        @Override
+        public FleetShare share() {
+            return replicas.share();
+        }
+
+        @Override
+        public @Nullable Shards shards() {
+            FleetId id = shards == null ? network.fleet().id() : null;
+            if (id != null) {
+                shards = Shards.ofFleet(id.toString());
+            }
+            return shards;
+        }
+    }
+}

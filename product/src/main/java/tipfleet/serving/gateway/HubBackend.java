@@ -1,0 +1,85 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.LedgerStatus;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+
+/** The backend of a loop that serves a gateway's clients. It hands their calls to the {@link Hub}, and the outcomes back. No body is copied. */
+final class HubBackend implements Backend {
+    private final Hub hub;
+    private final Forwarder forwarder;
+    private final boolean serveLost;
+    private final Executor toHub;
+    private final Executor fromHub;
+
+    /** Set before each answer is given, since its recipient may ask which generation proved it. */
+    private long generation;
+
+    HubBackend(EventLoop loop, Hub hub, boolean serveLost) {
+        this.hub = hub;
+        this.serveLost = serveLost;
+        forwarder = hub.forwarder;
+        toHub = HandOff.between(loop, hub.loop());
+        fromHub = HandOff.between(hub.loop(), loop);
+    }
+
+    @Override
+    public void answer(Call call, Recipient recipient) {
+        toHub.execute(() -> forwarder.answer(call, new Return(recipient)));
+    }
+
+    @Override
+    public boolean ready() {
+        return hub.isReady();
+    }
+
+    @Override
+    public long generation() {
+        return generation;
+    }
+
+    @Override
+    public LedgerStatus ledger() {
+        return forwarder.pool.summary().ledger();
+    }
+
+    @Override
+    public boolean servesLost() {
+        return serveLost;
+    }
+
+    /** Takes an outcome on the hub's thread. */
+    private final class Return implements Recipient {
+        private final Recipient client;
+
+        Return(Recipient client) {
+            this.client = client;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return client.isWaiting();
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {
+            long proved = forwarder.proofs.generation();
+            fromHub.execute(() -> {
+                generation = proved;
+                client.answered(tip, answer);
+            });
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            fromHub.execute(() -> client.refused(refused));
+        }
+    }
+}

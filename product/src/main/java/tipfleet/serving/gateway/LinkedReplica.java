@@ -1,0 +1,125 @@
+package tipfleet.serving.gateway;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.CallQueue;
+import tipfleet.serving.link.Link;
+
+/** A replica as its gateway sees it: its link, its place in the fleet, and the calls that wait for room in its window. Pure. */
+final class LinkedReplica {
+    /** How long a replica that has refused is second choice. */
+    static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The work that a window holds. */
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** With a window's work on top, a call that has waited this long is answered just as its client asks again, at 250 ms. */
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Up to four times the capacity, no client then holds its connection for a second only to be refused. */
+    private static final int EARLY_REFUSALS = 3;
+
+    /** A call that waits for room. */
+    interface Waiter extends CallQueue.Entry {
+        /** It may be sent to that replica now, unless that has stopped serving. */
+        void leftQueue(LinkedReplica to, long nowNanos);
+    }
+
+    final Link link;
+    final long createdNanos;
+
+    // The pool sets these at each check.
+    int cell;
+    boolean near = true;
+
+    @Nullable
+    String zone;
+
+    private final CallQueue<Waiter> waiting = new CallQueue<>(LONG_WAIT_NANOS, EARLY_REFUSALS);
+    private long restsUntilNanos;
+    private long faultyUntilNanos;
+
+    /** @param dial opens the link, which runs its argument whenever its room or status may have changed */
+    LinkedReplica(Function<Runnable, Link> dial, LongSupplier clock) {
+        createdNanos = clock.getAsLong();
+        restsUntilNanos = createdNanos;
+        faultyUntilNanos = createdNanos;
+        link = dial.apply(() -> release(clock.getAsLong()));
+    }
+
+    /** Whether the replica is ready, and has not been silent for so long that it counts as dead. */
+    boolean isServing(long nowNanos) {
+        return link.isReady() && !isSilent(nowNanos);
+    }
+
+    boolean isSilent(long nowNanos) {
+        return link.silenceNanos(nowNanos) >= Link.DEAD_SILENCE_NANOS;
+    }
+
+    /** Whether a call may be sent now. If not, {@link #enqueue} it. */
+    boolean hasRoom() {
+        return waiting.isEmpty() && windowIsOpen();
+    }
+
+    /** Whether its queue has been long for a while. */
+    boolean isOverloaded() {
+        return waiting.isOverloaded();
+    }
+
+    /**
+     * Estimates how long a new call would wait. Every replica's window holds the same time of work, so a slow or cold replica's calls
+     * count for more. A far or stalled one has a longer delay, and one that rests counts as a window fuller than it is.
+     */
+    long waitNanos(long nowNanos) {
+        long calls = link.unsettled() + waiting.size();
+        long restNanos = nowNanos - restsUntilNanos < 0 ? WINDOW_NANOS : 0;
+        return link.delayNanos(nowNanos) + calls * WINDOW_NANOS / link.window() + restNanos;
+    }
+
+    /**
+     * Notes that it has refused a call which another replica then answered. A call that all refuse says nothing about any of them.
+     *
+     * @param forLoad whether it only lacked the time
+     */
+    void rest(boolean forLoad, long nowNanos) {
+        restsUntilNanos = nowNanos + REST_NANOS;
+        faultyUntilNanos = forLoad ? faultyUntilNanos : restsUntilNanos;
+    }
+
+    /** Whether it rests for another cause than load. */
+    boolean isFaulty(long nowNanos) {
+        return nowNanos - faultyUntilNanos < 0;
+    }
+
+    int queued() {
+        return waiting.size();
+    }
+
+    void enqueue(Waiter waiter, long nowNanos) {
+        waiting.add(waiter, nowNanos);
+    }
+
+    /** Gives the next waiting call to another replica, which has room. */
+    void passOneTo(LinkedReplica other, long nowNanos) {
+        waiting.next().leftQueue(other, nowNanos);
+    }
+
+    /** Keeps the link's health known, and refuses the calls that have waited too long. Call it every few milliseconds. */
+    void check(long nowNanos) {
+        link.check(nowNanos);
+        release(nowNanos);
+        waiting.expire(nowNanos);
+    }
+
+    private void release(long nowNanos) {
+        while (!waiting.isEmpty() && (windowIsOpen() || !isServing(nowNanos))) {
+            passOneTo(this, nowNanos);
+        }
+    }
+
+    private boolean windowIsOpen() {
+        return link.unsettled() < link.window();
+    }
+}
