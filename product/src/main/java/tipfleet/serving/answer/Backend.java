@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.serving.admission.ImportState;
 
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
 public interface Backend {
@@ -23,11 +22,6 @@ public interface Backend {
 
     /** The port has refused a request for lack of time. It may sleep, since refusals too must leave imports theirs. */
     default void refusedUnread() {}
-
-    /** Only a replica has any. */
-    default ImportState imports() {
-        return ImportState.CURRENT;
-    }
 
     /** Finds out whether it is {@link #ready}, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
     default void checkReady(Consumer<Boolean> callback) {

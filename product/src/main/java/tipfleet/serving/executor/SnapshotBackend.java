@@ -16,7 +16,6 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.CallQueue;
 import tipfleet.serving.admission.HistoryLimit;
-import tipfleet.serving.admission.ImportState;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -78,11 +77,6 @@ public final class SnapshotBackend implements Backend {
     @Override
     public boolean ready() {
         return gate.ready() && !source.isHung();
-    }
-
-    @Override
-    public ImportState imports() {
-        return source.importsFirst.state();
     }
 
     @Override

@@ -15,6 +15,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.ShortSlices;
 import tipfleet.serving.answer.Loops;
 import tipfleet.serving.link.Link;
+import tipfleet.serving.link.Meeter;
 import tipfleet.serving.link.ReplicaLink;
 
 /**
@@ -82,7 +83,7 @@ public final class Hub implements AutoCloseable {
 
         @Override
         public Link dial(Endpoint replica, Runnable heard) {
-            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard);
+            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard, Meeter.NONE);
         }
 
         @Override

@@ -6,14 +6,12 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.CallQueue;
 import tipfleet.serving.link.Link;
+import tipfleet.serving.link.WindowSizer;
 
 /** A replica as its gateway sees it: its link, its place in the fleet, and the calls that wait for room in its window. Pure. */
 final class LinkedReplica {
     /** How long a replica that has refused is second choice. */
     static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** The work that a window holds. */
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** With a window's work on top, a call that has waited this long is answered just as its client asks again, at 250 ms. */
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -74,8 +72,8 @@ final class LinkedReplica {
      */
     long waitNanos(long nowNanos) {
         long calls = link.unsettled() + waiting.size();
-        long restNanos = nowNanos - restsUntilNanos < 0 ? WINDOW_NANOS : 0;
-        return link.delayNanos(nowNanos) + calls * WINDOW_NANOS / link.window() + restNanos;
+        long restNanos = nowNanos - restsUntilNanos < 0 ? WindowSizer.WORK_NANOS : 0;
+        return link.delayNanos(nowNanos) + calls * WindowSizer.WORK_NANOS / link.window() + restNanos;
     }
 
     /**

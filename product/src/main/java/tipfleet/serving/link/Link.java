@@ -2,12 +2,16 @@ package tipfleet.serving.link;
 
 import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.api.Answer;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.search.Findings;
 
 /**
  * A gateway's link to one replica, as its routing sees it. One thread owns it, and every callback comes on that thread.
@@ -82,6 +86,17 @@ public interface Link extends AutoCloseable {
 
     /** The replica is told in the link's next frame. */
     void cancel(int id);
+
+    /** Whether the link is open, and its replica is of a release that takes searches on it. */
+    boolean takesSearches();
+
+    /**
+     * Asks the replica to search its own disk. A search needs no room, and is answered while the replica is unready.
+     *
+     * @param answer hears once and never at once, with null if the link breaks or either end has no room for the findings
+     * @return false unless it {@link #takesSearches}. Then {@code answer} hears nothing
+     */
+    boolean search(Search search, Consumer<@Nullable Findings> answer);
 
     /** Keeps the replica's health known, and gives up a dead connection. Call it every few milliseconds. */
     void check(long nowNanos);

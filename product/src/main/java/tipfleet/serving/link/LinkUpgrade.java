@@ -8,16 +8,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
-import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.DiskSearches;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.http.Upgrade;
 
 /** Lets the fleet's gateways open links on a replica's query port. */
 public final class LinkUpgrade implements Upgrade {
-    /** Large answers that wait for their gateways, over all links. It has room for three of the largest. */
+    /** Large answers and results that are on their way, over all links. It has room for three of the largest. */
     private static final long MAX_QUEUED_BYTES = 128 << 20;
 
     /** Answers from the block that a gateway names. It is called on the link's event loop. */
@@ -25,24 +25,29 @@ public final class LinkUpgrade implements Upgrade {
         void answerAt(EventLoop loop, long epoch, Hash block, Call call, Recipient recipient);
     }
 
+    /** What the links of one event loop share. */
+    record LoopLoad(WindowSizer windows, Slots slots) {}
+
     final String replicaId;
     final Answers answers;
     final QueryMetrics metrics;
-    final FairBudget largeAnswers = new FairBudget(MAX_QUEUED_BYTES);
-    final PacketRate packets =
-            new PacketRate(Runtime.getRuntime().availableProcessors(), Headroom::idleShare, System.nanoTime());
-    private final Map<EventLoop, WindowSizer> windows = new ConcurrentHashMap<>();
+    final FairBudget largeBodies = new FairBudget(MAX_QUEUED_BYTES);
+    final DiskSearches searches;
+    private final Map<EventLoop, LoopLoad> loads = new ConcurrentHashMap<>();
     private final Network network;
 
-    public LinkUpgrade(String replicaId, Network network, Answers answers, QueryMetrics metrics) {
+    public LinkUpgrade(
+            String replicaId, Network network, Answers answers, DiskSearches searches, QueryMetrics metrics) {
         this.replicaId = replicaId;
         this.network = network;
         this.answers = answers;
+        this.searches = searches;
         this.metrics = metrics;
     }
 
-    WindowSizer windowsOf(EventLoop loop) {
-        return windows.computeIfAbsent(loop, _ -> new WindowSizer(System::nanoTime));
+    LoopLoad loadOf(EventLoop loop) {
+        return loads.computeIfAbsent(
+                loop, _ -> new LoopLoad(new WindowSizer(System::nanoTime), new Slots(System.nanoTime())));
     }
 
     @Override

@@ -1,33 +1,50 @@
 package tipfleet.serving.link;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 
 /**
- * What a replica tells its gateways about itself.
+ * What a replica tells its gateways about itself. The frame that carries it is also the receipt for a turn.
  *
- * @param ticks how many to leave between two writes: see {@link PacketRate}
  * @param level the {@link FeatureLevel} that it answers at
  */
-record ReplicaStatus(boolean ready, LedgerStatus ledger, int ticks, int level) {
-    static final ReplicaStatus UNKNOWN = new ReplicaStatus(false, LedgerStatus.FOLLOWED, 0, FeatureLevel.BASE);
+record ReplicaStatus(boolean ready, LedgerStatus ledger, int level) {
+    static final ReplicaStatus UNKNOWN = new ReplicaStatus(false, LedgerStatus.FOLLOWED, FeatureLevel.BASE);
 
-    static ReplicaStatus read(ByteBuf fields) {
+    /** Reads a status, and tells the clock if it is a receipt. */
+    static ReplicaStatus read(ByteBuf fields, LinkClock clock) {
         boolean ready = fields.readBoolean();
         boolean warns = fields.readBoolean();
-        int ticks = fields.readByte();
-        // Release 0.6.0 ends the frame here.
-        boolean lost = fields.isReadable() && fields.readBoolean();
-        int level = fields.isReadable() ? fields.readUnsignedByte() : FeatureLevel.BASE;
-        return new ReplicaStatus(ready, LedgerStatus.of(warns, lost), ticks, level);
+        long coarseWaitNanos = MILLISECONDS.toNanos(fields.readByte());
+        var status = new ReplicaStatus(ready, LedgerStatus.of(warns, fields.readBoolean()), fields.readUnsignedByte());
+        if (!fields.readBoolean()) {
+            return status;
+        }
+        if (fields.isReadable()) {
+            clock.receipt(MICROSECONDS.toNanos(fields.readInt()), MICROSECONDS.toNanos(fields.readUnsignedInt()));
+        } else {
+            clock.receipt(coarseWaitNanos, 0);
+        }
+        return status;
     }
 
-    /** @param asked whether it is the reply to a ping, so that the gateway can time the round trip */
-    void write(ByteBuf out, boolean asked) {
+    /** What a receipt tells a gateway of feature level 3: how long to wait, and how long the replica had its turn. */
+    record Times(long waitNanos, long heldNanos) {}
+
+    void write(ByteBuf out, boolean isReceipt, @Nullable Times times) {
         int start = LinkFrames.begin(out, LinkFrames.STATUS);
-        out.writeBoolean(ready).writeBoolean(ledger.warns()).writeByte(ticks);
-        LinkFrames.end(
-                out.writeBoolean(ledger == LedgerStatus.LOST).writeByte(level).writeBoolean(asked), start);
+        out.writeBoolean(ready).writeBoolean(ledger.warns()).writeByte(0);
+        out.writeBoolean(ledger == LedgerStatus.LOST).writeByte(level).writeBoolean(isReceipt);
+        if (times != null) {
+            out.writeInt((int) NANOSECONDS.toMicros(times.waitNanos()));
+            out.writeInt((int) NANOSECONDS.toMicros(times.heldNanos()));
+        }
+        LinkFrames.end(out, start);
     }
 }

@@ -23,6 +23,7 @@ import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.QueryShare;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
@@ -59,28 +60,17 @@ final class Importer implements AutoCloseable {
             return holdings == null && applied < chain.settledCount();
         }
 
-        boolean lacksHead() {
-            Registered head = chain.head();
-            return head != null && (holdings == null || holdings.newest() < head.order());
-        }
-
-        /** The blocks of the head's branch that are not stored, oldest first. */
-        List<Hash> missing(Predicate<Hash> stored) {
-            return chain.headBranch().stream()
+        /** What queries may have to give way to. */
+        QueryShare.Lacks lacks(Predicate<Hash> stored) {
+            List<Hash> head = chain.headBranch().stream()
                     .map(Registered::hash)
                     .filter(stored.negate())
                     .toList();
-        }
-
-        /** Whether a staged block is missing, or one below the head. */
-        boolean lacksBranch(Predicate<Hash> stored) {
-            return Stream.concat(
-                            chain.staged().stream().map(entry -> entry.block().hash()), missing(stored).stream())
-                    .anyMatch(hash -> !chain.isHead(hash) && !stored.test(hash));
-        }
-
-        boolean lacksTip() {
-            return holdings != null && !holdings.holdsTip(chain.tipOrder());
+            List<Hash> branch = Stream.concat(
+                            chain.staged().stream().map(entry -> entry.block().hash()), head.stream())
+                    .filter(hash -> !chain.isHead(hash) && !stored.test(hash))
+                    .toList();
+            return new QueryShare.Lacks(holdings != null && !holdings.holdsTip(chain.tipOrder()), branch, head);
         }
 
         /** What keeps this replica from holding more, for the operator; null when all is well. */

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.answer.DiskSearches;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
@@ -37,6 +38,7 @@ public final class QueryPort {
                 replicaId,
                 network,
                 (loop, epoch, block, call, recipient) -> source.backendOf(loop).answerAt(epoch, block, call, recipient),
+                new DiskSearches(history, source.diskReaders),
                 source.metrics);
         return new QueryServer(
                 listening,

@@ -37,7 +37,6 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
-import tipfleet.serving.admission.ImportsFirst.Lack;
 import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
@@ -148,6 +147,7 @@ final class Replica implements AutoCloseable {
         mergedPolls.describeIn(metrics);
         rosterRelay = parts.add(new RosterRelay(network, control, session::rosterRelayed));
         source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT, settings.serveLost());
+        parts.add(source.importsFirst);
         queries = QueryPort.start(
                 settings.id(),
                 listening,
@@ -231,13 +231,7 @@ final class Replica implements AutoCloseable {
         if (session.gate().ready()) {
             relay.yieldToQueries();
         }
-        if (progress.holdings() != null) {
-            source.importsFirst.setHeld(progress.holdings().newest());
-        }
-        source.importsFirst.setMissing(progress.missing(store::has));
-        source.importsFirst.setLacking(Lack.TIP, progress.lacksTip());
-        source.importsFirst.setLacking(Lack.BRANCH, progress.lacksBranch(store::has));
-        source.importsFirst.setLacking(Lack.HEAD, progress.lacksHead());
+        source.importsFirst.setLacking(progress.lacks(store::has));
         String status = report.update(progress);
         if (!reportIfHung()) {
             session.report(progress.holdings(), status, describe(progress.lost(), progress.chain()));

@@ -6,8 +6,8 @@ import tipfleet.protocol.chain.FeatureLevel;
 public final class OlderNetworks {
     private OlderNetworks() {}
 
-    /** On loopback. Its handshakes say what those of 0.6.0 do. */
-    public static Network atBaseLevel(Credentials credentials) {
-        return new Network(credentials, "127.0.0.1", "127.0.0.1", null, FeatureLevel.BASE, _ -> {});
+    /** On loopback. Its handshakes say what those of 0.8.0 do. */
+    public static Network ofLastRelease(Credentials credentials) {
+        return new Network(credentials, "127.0.0.1", "127.0.0.1", null, FeatureLevel.TWO, _ -> {});
     }
 }

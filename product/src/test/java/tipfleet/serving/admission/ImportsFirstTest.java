@@ -13,8 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.serving.admission.QueryShare.Lacks;
 
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
@@ -22,7 +23,7 @@ class ImportsFirstTest {
     private volatile double cores = 1;
     private final AtomicLong skippedNanos = new AtomicLong();
     private final ImportsFirst importsFirst =
-            new ImportsFirst(() -> cores, List.of(loop), () -> System.nanoTime() + skippedNanos.get());
+            new ImportsFirst(() -> cores, () -> true, List.of(loop), () -> System.nanoTime() + skippedNanos.get());
 
     @AfterEach
     void stop() {
@@ -34,11 +35,11 @@ class ImportsFirstTest {
         Thread thread = loop.submit(Thread::currentThread).get();
         loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
 
-        importsFirst.setLacking(Lack.HEAD, true);
+        importsFirst.setLacking(head(1));
         await().pollInterval(Duration.ofMillis(1)).until(() -> thread.getState() == Thread.State.TIMED_WAITING);
 
-        assertThat(shareOf(thread)).isLessThan(Lack.HEAD.share + 0.1);
-        importsFirst.setLacking(Lack.HEAD, false);
+        assertThat(shareOf(thread)).isLessThan(QueryShare.USUAL_SHARE + 0.1);
+        importsFirst.setLacking(Lacks.NONE);
         loop.submit(() -> {}).get();
         long sleeps = sleepsOf(thread);
         shareOf(thread);
@@ -50,7 +51,7 @@ class ImportsFirstTest {
         Thread thread = loop.submit(Thread::currentThread).get();
         loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
 
-        importsFirst.setLacking(Lack.TIP, true);
+        importsFirst.setLacking(new Lacks(true, List.of(), List.of()));
 
         assertThat(shareOf(thread)).isLessThan(0.4);
         loop.submit(() -> {}).get();
@@ -69,9 +70,9 @@ class ImportsFirstTest {
         };
         loop.scheduleWithFixedDelay(slice, 0, 1, TimeUnit.NANOSECONDS);
 
-        importsFirst.setLacking(Lack.HEAD, true);
+        importsFirst.setLacking(head(1));
 
-        assertThat(shareOf(thread)).isLessThan(Lack.HEAD.share + 0.2);
+        assertThat(shareOf(thread)).isLessThan(QueryShare.USUAL_SHARE + 0.2);
     }
 
     @Test
@@ -80,16 +81,33 @@ class ImportsFirstTest {
         Thread thread = loop.submit(Thread::currentThread).get();
         loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
 
-        importsFirst.setLacking(Lack.HEAD, true);
+        importsFirst.setLacking(head(1));
         await().until(() -> sleeps(thread));
-        assertThat(shareOf(thread)).isLessThan(cores * Lack.HEAD.share + 0.1);
+        assertThat(shareOf(thread)).isLessThan(cores * QueryShare.USUAL_SHARE + 0.1);
 
         skippedNanos.addAndGet(TimeUnit.SECONDS.toNanos(30));
         await().until(() -> !sleeps(thread));
 
-        importsFirst.setHeld(1);
-        importsFirst.setLacking(Lack.HEAD, true);
+        importsFirst.setLacking(head(2));
         await().until(() -> sleeps(thread));
+    }
+
+    @Test
+    void loopThatGoesOnToAnotherReplicaSleepsNoMore() throws Exception {
+        Thread thread = loop.submit(Thread::currentThread).get();
+        loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
+        importsFirst.setLacking(head(1));
+        await().until(() -> sleeps(thread));
+
+        importsFirst.close();
+        importsFirst.setLacking(new Lacks(true, List.of(), List.of()));
+
+        loop.submit(() -> {}).get();
+        assertThat(sleeps(thread)).isFalse();
+    }
+
+    private static Lacks head(int block) {
+        return new Lacks(false, List.of(), List.of(new Hash(block, 0, 0, 0)));
     }
 
     private static boolean sleeps(Thread thread) throws InterruptedException {

@@ -8,13 +8,14 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.admission.ImportsFirst.Lack;
+import tipfleet.serving.admission.QueryShare.Lacks;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -39,15 +40,12 @@ class SnapshotBackendTest {
         var source = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1);
         SnapshotBackend backend = source.backendOf(loops.next());
         try {
-            boolean slept = loops.submit(() -> {
-                        source.importsFirst.setLacking(Lack.BRANCH, true);
-                        return sleepsInOneRound(backend);
-                    })
-                    .get();
+            boolean slept =
+                    loops.submit(() -> sleepsInOneRound(source, backend)).get();
 
             assertThat(slept).isTrue();
         } finally {
-            source.importsFirst.setLacking(Lack.BRANCH, false);
+            source.importsFirst.close();
             Transport.stop(loops);
         }
     }
@@ -70,10 +68,14 @@ class SnapshotBackendTest {
         }
     }
 
-    private static boolean sleepsInOneRound(SnapshotBackend backend) {
+    private static boolean sleepsInOneRound(SnapshotSource source, SnapshotBackend backend) {
         long sleeps = sleeps();
         long startNanos = System.nanoTime();
         while (sleeps() == sleeps && System.nanoTime() - startNanos < LONGEST_ROUND_NANOS) {
+            // Only a chosen block limits queries on a machine with idle cores, and it does so for half a second.
+            boolean lacking =
+                    (System.nanoTime() - startNanos) / Duration.ofMillis(500).toNanos() % 2 == 0;
+            source.importsFirst.setLacking(new Lacks(lacking, List.of(), List.of()));
             backend.answerAt(
                     1, new Hash(1, 1, 1, 1), Call.rpc(new byte[0], InetAddress.getLoopbackAddress()), new Client());
         }

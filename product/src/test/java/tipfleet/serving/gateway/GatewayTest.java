@@ -26,7 +26,6 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
-import tipfleet.runtime.net.OlderNetworks;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
@@ -627,21 +626,6 @@ class GatewayTest {
             assertThat(fresh.cheapNanos() - call.deadline().cheapNanos()).isBetween(waitedNanos, mostUsedNanos);
             assertThat(fresh.costlyNanos() - call.deadline().costlyNanos()).isBetween(waitedNanos, mostUsedNanos);
             assertThat(call.client().getHostAddress()).isEqualTo("127.0.0.2");
-        }
-    }
-
-    @Test
-    void replicaOfTheLastReleaseIsSentNoDeadline() throws IOException {
-        try (var old = new ScriptedReplica("old", OlderNetworks.atBaseLevel(TestServer.NETWORK.credentials()))) {
-            old.mood = Mood.WORKING;
-            front.gateway.setReplicas(List.of(old.endpoint()));
-            front.awaitReady(1);
-            try (Wire _ = new Wire(front.port()).send(get("/v1/blocks/1"))) {
-                eventually().until(() -> !old.kept.isEmpty());
-            }
-
-            CallDeadline deadline = old.kept.getFirst().call().deadline();
-            assertThat(deadline).isEqualTo(CallDeadline.since(deadline.arrivedNanos()));
         }
     }
 

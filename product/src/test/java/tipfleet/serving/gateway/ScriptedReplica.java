@@ -22,8 +22,10 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.DiskSearches;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
@@ -38,6 +40,7 @@ import tipfleet.serving.link.LinkUpgrade;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.BlockTransactionsRead;
 import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.search.Findings;
 
 /** A real port and links in front of a script. Each answer echoes its request, and names the epoch and this replica. */
 final class ScriptedReplica implements AutoCloseable {
@@ -86,8 +89,12 @@ final class ScriptedReplica implements AutoCloseable {
     ScriptedReplica(String name, Network network) {
         this.name = name;
         var metrics = new QueryMetrics(new PrometheusRegistry());
-        var upgrade =
-                new LinkUpgrade(name, network, (_, epoch, block, call, to) -> serve(epoch, block, call, to), metrics);
+        var upgrade = new LinkUpgrade(
+                name,
+                network,
+                (_, epoch, block, call, to) -> serve(epoch, block, call, to),
+                new DiskSearches(Findings::none, Workers.virtualThreads()),
+                metrics);
         Upgrade noting = new Upgrade() {
             @Override
             public String protocol() {

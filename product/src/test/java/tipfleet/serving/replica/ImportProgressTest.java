@@ -30,7 +30,7 @@ class ImportProgressTest {
     }
 
     @Test
-    void aStagedBlockMakesNoLinkPause() {
+    void aStagedBlockIsNoPartOfTheBacklog() {
         BlockInfo first = chain.block(10, Stores.ORIGIN);
         BlockInfo head = chain.childOf(first);
         chain.offer(first);
@@ -39,12 +39,14 @@ class ImportProgressTest {
 
         var progress = new Importer.Progress(chain.get(), null, 0, 0, 0, List.of(), null);
 
-        assertThat(progress.missing(first.hash()::equals)).containsExactly(head.hash());
+        assertThat(progress.lacks(first.hash()::equals).head()).containsExactly(head.hash());
     }
 
     private boolean lacksBranch(BlockInfo... stored) {
-        return new Importer.Progress(chain.get(), null, 0, 0, 0, List.of(), null)
-                .lacksBranch(hash ->
-                        Set.of(stored).stream().anyMatch(block -> block.hash().equals(hash)));
+        return !new Importer.Progress(chain.get(), null, 0, 0, 0, List.of(), null)
+                .lacks(hash ->
+                        Set.of(stored).stream().anyMatch(block -> block.hash().equals(hash)))
+                .branch()
+                .isEmpty();
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.message.Holdings;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Resources;
@@ -67,7 +68,9 @@ class WipedReplicaTest {
             await().pollInSameThread().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
                 Stores.work(store);
                 assertThat(store.settledCount()).isEqualTo(chain.get().settledCount());
-                assertThat(progress.get().lacksHead()).isFalse();
+                assertThat(progress.get().holdings())
+                        .extracting(Holdings::newest)
+                        .isEqualTo(chain.get().head().order());
             });
             assertThat(store.usage().sealedHeight()).isGreaterThan(10);
         }

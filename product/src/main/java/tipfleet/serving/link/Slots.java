@@ -1,0 +1,39 @@
+package tipfleet.serving.link;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Rations the frames that one of a replica's event loops gets from all of its links. Each frame books a slot, and its link waits until
+ * that slot ends. So packets stop growing with the load, and frames grow instead. Pure; that loop owns it.
+ */
+public final class Slots {
+    /** A frame and its reply cost a small machine about 0.35 ms, so they take under a fifth of its core. */
+    static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Where calls are cheap, packets are too. A frame of this many calls costs little more than the calls do. */
+    private static final int MOST_CALLS = 32;
+
+    /** A host with more idle time books nothing, and one with half as much books whole slots. */
+    private static final double FREE_OVER_IDLE = 0.6;
+
+    /** With over 50 loaded links, frames come more often than slots, so that calls still end before their clients ask again. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private long bookedNanos;
+
+    public Slots(long nowNanos) {
+        bookedNanos = nowNanos;
+    }
+
+    /** The length of a slot on a host with that share of idle time, whose calls take that long. */
+    public static long lengthNanos(double idleShare, long callNanos) {
+        double part = Math.clamp(2 - 2 * idleShare / FREE_OVER_IDLE, 0, 1);
+        return (long) (part * Math.min(LONGEST_NANOS, MOST_CALLS * callNanos));
+    }
+
+    /** Books a slot for one frame, and returns when it ends. */
+    public long book(long slotNanos, long nowNanos) {
+        bookedNanos = nowNanos + Math.min(Math.max(0, bookedNanos - nowNanos) + slotNanos, LONGEST_WAIT_NANOS);
+        return bookedNanos;
+    }
+}

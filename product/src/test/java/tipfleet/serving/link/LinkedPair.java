@@ -1,0 +1,178 @@
+package tipfleet.serving.link;
+
+import static tipfleet.serving.http.TestServer.eventually;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpRequest;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.net.FairBudget;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.admission.Workers;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.DiskSearches;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.http.Listening;
+import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Upgrade;
+import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.search.Findings;
+
+/** Both real ends of one link. The test plays the replica's executor and disk, and the gateway's routing and meeter. */
+final class LinkedPair implements AutoCloseable, Meeter {
+    static final InetAddress CLIENT = InetAddress.getLoopbackAddress();
+
+    record Meeting(byte[] needs, CompletableFuture<byte[]> supplies) {}
+
+    /** A call as its gateway sees it. The outcome is an {@link Answer} or a {@link Refused}. */
+    static final class Sent implements Link.Caller {
+        final CompletableFuture<Object> outcome = new CompletableFuture<>();
+        int id;
+
+        @Override
+        public InetAddress client() {
+            return CLIENT;
+        }
+
+        @Override
+        public void waitsElsewhere() {}
+
+        @Override
+        public void turnedCostly() {}
+
+        @Override
+        public void answered(boolean namesTip, Answer answer) {
+            outcome.complete(answer);
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            outcome.complete(refused);
+        }
+    }
+
+    final ReplicaLink link;
+    final BlockingQueue<Recipient> arrived = new LinkedBlockingQueue<>();
+    final BlockingQueue<Meeting> meetings = new LinkedBlockingQueue<>();
+    final FairBudget gatewayBytes = new FairBudget(64 << 20);
+    volatile Function<Search, Findings> disk = Findings::none;
+    volatile boolean ready = true;
+    volatile boolean readsArchive = true;
+    volatile Channel replicasEnd;
+
+    private final EventLoopGroup loops = Transport.eventLoops("linked-gateway", 1);
+    private final EventLoopGroup replicaLoops = Transport.eventLoops("linked-replica", 1);
+    private final EventLoop hub = loops.next();
+
+    LinkedPair() {
+        this(TestServer.NETWORK, TestServer.NETWORK);
+    }
+
+    LinkedPair(Network gateway, Network replica) {
+        var metrics = new QueryMetrics(new PrometheusRegistry());
+        var searches = new DiskSearches(search -> disk.apply(search), Workers.virtualThreads());
+        var upgrade = new LinkUpgrade("replica", replica, (_, _, _, _, to) -> arrived.add(to), searches, metrics);
+        Upgrade noting = new Upgrade() {
+            @Override
+            public String protocol() {
+                return upgrade.protocol();
+            }
+
+            @Override
+            public void take(Channel channel, HttpRequest request, Backend backend) {
+                replicasEnd = channel;
+                upgrade.take(channel, request, backend);
+            }
+        };
+        Backend backend = new Backend() {
+            @Override
+            public void answer(Call call, Recipient recipient) {
+                throw new AssertionError("a gateway asks over its link");
+            }
+
+            @Override
+            public boolean ready() {
+                return ready;
+            }
+        };
+        var server = new QueryServer(
+                Listening.on(new Endpoint("127.0.0.1", 0)),
+                TestServer.PATIENT,
+                new JsonRpc(),
+                metrics,
+                _ -> backend,
+                List.of(noting),
+                replicaLoops);
+        link = atGateway(() -> new ReplicaLink(
+                gateway,
+                hub,
+                System::nanoTime,
+                new Endpoint("127.0.0.1", server.port()),
+                gatewayBytes,
+                () -> {},
+                this));
+        hub.scheduleWithFixedDelay(() -> link.check(System.nanoTime()), 0, 10, TimeUnit.MILLISECONDS);
+        eventually().until(() -> atGateway(link::isReady));
+    }
+
+    @Override
+    public boolean readsArchive() {
+        return readsArchive;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
+        var meeting = new Meeting(needs, new CompletableFuture<>());
+        meetings.add(meeting);
+        return meeting.supplies();
+    }
+
+    Sent send() {
+        Sent sent = new Sent();
+        TipId tip = new TipId(1, 1, 1, new Hash(0, 0, 0, 1));
+        sent.id = atGateway(() -> link.send(tip, Call.rpc(new byte[0], CLIENT), sent, System.nanoTime()));
+        return sent;
+    }
+
+    <T> T atGateway(Callable<T> task) {
+        return hub.submit(task).syncUninterruptibly().getNow();
+    }
+
+    <T> T atReplica(Callable<T> task) {
+        return replicaLoops.submit(task).syncUninterruptibly().getNow();
+    }
+
+    void runAtGateway(Runnable task) {
+        hub.submit(task).syncUninterruptibly();
+    }
+
+    void runAtReplica(Runnable task) {
+        replicaLoops.submit(task).syncUninterruptibly();
+    }
+
+    @Override
+    public void close() {
+        runAtGateway(link::close);
+        Transport.stop(loops);
+        Transport.stop(replicaLoops);
+    }
+}
