@@ -1,223 +1,157 @@
 package tipfleet.serving.peer;
 
 import io.netty.channel.EventLoop;
-import java.net.InetAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.Stalls;
-import tipfleet.protocol.chain.Endpoint;
-import tipfleet.runtime.net.FairBudget;
-import tipfleet.runtime.net.Network;
-import tipfleet.runtime.os.CurrentClient;
+import tipfleet.protocol.hedge.Hedging;
+import tipfleet.protocol.hedge.RetryBudget;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.link.Link;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
-import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.PeerSearch;
 
 /**
- * Asks a key's owners in turn. One that is unreachable, or has only the newer runs, hands on to the next at once. One that
- * is slow gets a hedge beside it.
+ * Asks a key's owners in turn, for a gateway or a replica. One that is unreachable or silent, or has only the newer runs, hands on to the next
+ * at once. One that is slow gets a hedge beside it, by the same rules as a call does. The archive must give whatever they leave.
  *
- * <p>When a whole fleet is short of processor time, every owner is slow, and more calls would only make it slower. So
- * hedges are paid for from a budget that ordinary searches fill, and so is turning to the archive because owners are
- * slow. Past the budget, or with too many searches under way, a search is refused. One that some owner has answered promptly needs no
- * budget, since the silent ones are then more likely cut off, as in the second after a zone is lost. Nor does it wait for an
- * owner that has been silent for long already.
+ * <p>When a whole fleet is short of time, every owner is slow, and more searches would only make it slower. So every attempt beside a slow one
+ * is paid for from a {@link RetryBudget}.
  */
-public final class OwnerSearches implements PeerSearch, AutoCloseable {
-    /** About twice a slow round trip between small machines. */
-    private static final long HEDGE_NANOS = 8_000_000;
-
-    /** An owner that is silent for longer is paused or cut off, and the next is asked whatever the budget. */
-    private static final long FAIL_OVER_NANOS = 250_000_000;
-
-    private static final int SEARCHES_PER_HEDGE = 20;
-    private static final int MOST_SAVED_HEDGES = 50;
-    private static final int MOST_UNDER_WAY = 512;
+public final class OwnerSearches {
     private static final int MOST_ASKED = 3;
 
-    private final Network network;
-    private final EventLoop loop;
-    private final LongAdder calls = new LongAdder();
-    private final FairBudget underWay = new FairBudget(MOST_UNDER_WAY);
-    private final Map<String, SearchLink> links = new HashMap<>();
-    private Map<String, Endpoint> endpoints = Map.of();
-    private int credit = SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES;
+    /** An owner that still answers others but has left a search for this long has a disk that hangs, and is given up. */
+    private static final long PATIENCE_NANOS = 250_000_000;
 
-    /** A search that begins on that loop needs no other thread, so it should be one that answers queries. */
-    public OwnerSearches(Network network, EventLoop loop) {
-        this.network = network;
+    /** How often a late search looks whether its owners have fallen silent. */
+    private static final long LOOK_NANOS = Link.DEAD_SILENCE_NANOS / 6;
+
+    private final EventLoop loop;
+    private final OwnerLinks links;
+    private final RetryBudget budget;
+    private final Hedging hedging = new Hedging();
+    private final LongAdder sent = new LongAdder();
+
+    /** That loop owns the links and the budget. */
+    public OwnerSearches(EventLoop loop, OwnerLinks links, RetryBudget budget) {
         this.loop = loop;
+        this.links = links;
+        this.budget = budget;
     }
 
     /** Searches sent, hedges included. */
-    public long calls() {
-        return calls.sum();
+    public long sent() {
+        return sent.sum();
     }
 
-    /** Names the query port of each live replica. */
-    public void replicasChanged(Map<String, Endpoint> live) {
-        onLoop(() -> {
-            endpoints = live;
-            for (String id : List.copyOf(links.keySet())) {
-                SearchLink link = links.get(id);
-                if (link != null && !link.endpoint().equals(live.get(id))) {
-                    links.remove(id);
-                    link.close();
-                }
-            }
-        });
-    }
-
-    @Override
-    public CompletableFuture<Findings> ask(List<String> owners, Search search) {
-        Race race = new Race(owners, search);
-        if (!onLoop(race::start)) {
-            race.refuse("the replica is stopping");
+    /** Any thread may call it, and it never blocks. Within a second the result has all that those replicas could give. It never fails. */
+    public CompletableFuture<Findings> ask(List<String> owners, String askingReplica, Search search) {
+        Race race = new Race(search);
+        if (loop.inEventLoop()) {
+            race.start(owners, askingReplica);
+        } else if (!Loops.offer(loop, () -> race.start(owners, askingReplica))) {
+            race.end();
         }
         return race.result;
     }
 
-    @Override
-    public void close() {
-        replicasChanged(Map.of());
-    }
-
-    private boolean onLoop(Runnable task) {
-        try {
-            if (loop.inEventLoop()) {
-                task.run();
-            } else {
-                loop.execute(task);
-            }
-            return true;
-        } catch (RejectedExecutionException e) {
-            return false;
-        }
-    }
-
-    private boolean takeHedge() {
-        boolean affordable = credit >= SEARCHES_PER_HEDGE;
-        credit -= affordable ? SEARCHES_PER_HEDGE : 0;
-        return affordable;
-    }
-
-    private @Nullable SearchLink link(String id) {
-        Endpoint endpoint = endpoints.get(id);
-        return endpoint == null ? null : links.computeIfAbsent(id, _ -> new SearchLink(network, loop, endpoint));
-    }
+    /** One owner's part in a race, which goes on from those findings. */
+    private record Asked(String owner, Findings from, long sentNanos) {}
 
     private final class Race {
         private final CompletableFuture<Findings> result = new CompletableFuture<>();
-        private final List<String> unasked = new ArrayList<>();
-        private final InetAddress client = CurrentClient.get();
-        private final List<String> owners;
+        private final Queue<String> unasked = new ArrayDeque<>();
+        private final List<Asked> awaited = new ArrayList<>();
         private final Search search;
         private Findings best;
-        private final long startNanos = System.nanoTime();
-        private boolean anyWasPrompt;
-        private int pending;
+        private int asked;
         private @Nullable Future<?> timer;
 
-        Race(List<String> owners, Search search) {
-            this.owners = owners;
+        Race(Search search) {
             this.search = search;
-            this.best = Findings.none(search);
+            best = Findings.none(search);
         }
 
-        void start() {
-            if (!underWay.tryTake(client, 1)) {
-                refuse("too many searches are waiting for other replicas");
-                return;
-            }
-            owners.stream().filter(endpoints::containsKey).limit(MOST_ASKED).forEach(unasked::add);
-            credit = Math.min(credit + 1, SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES);
-            // Asking last those that are known to be slow costs no extra call.
-            unasked.sort(Comparator.comparing(id -> backlogNanos(id) > HEDGE_NANOS));
-            askNext();
+        void start(List<String> owners, String askingReplica) {
+            unasked.addAll(links.inOrder(owners, askingReplica));
+            goOn(askNext());
         }
 
-        void refuse(String reason) {
-            result.completeExceptionally(new HistoryUnavailableException(reason, null));
+        void end() {
+            cancelTimer();
+            result.complete(best);
         }
 
-        private void askNext() {
-            Findings from = best;
-            unasked.removeIf(id -> anyWasPrompt && backlogNanos(id) > FAIL_OVER_NANOS);
-            while (!unasked.isEmpty()) {
-                SearchLink link = link(unasked.removeFirst());
-                if (link != null && link.ask(from.rest(search), System.nanoTime(), found -> answered(from, found))) {
-                    calls.increment();
-                    pending++;
-                    // A handshake outlasts the hedge's delay. When many owners die, hedges would triple the new links.
-                    after(link.isOpen() ? HEDGE_NANOS : FAIL_OVER_NANOS, link.isOpen() ? this::slow : this::silent);
-                    return;
+        /** Returns whether there was another owner to ask. */
+        private boolean askNext() {
+            long nowNanos = System.nanoTime();
+            while (asked < MOST_ASKED && !unasked.isEmpty()) {
+                Asked next = new Asked(unasked.remove(), best, nowNanos);
+                if (!isSilent(next, nowNanos)
+                        && links.search(next.owner(), best.rest(search), found -> answered(next, found))) {
+                    asked++;
+                    sent.increment();
+                    return awaited.add(next);
                 }
             }
-            if (pending == 0) {
-                end();
-                result.complete(best);
-            }
+            return false;
         }
 
-        private void answered(Findings from, @Nullable Findings found) {
+        /** Findings count even from an owner that was given up. */
+        private void answered(Asked attempt, @Nullable Findings found) {
+            awaited.remove(attempt);
+            if (found != null) {
+                budget.earn(1);
+                hedging.answered(System.nanoTime() - attempt.sentNanos());
+            }
             if (result.isDone()) {
                 return;
             }
-            pending--;
-            anyWasPrompt |= found != null && System.nanoTime() - startNanos < Stalls.NANOS;
-            best = found != null && found.reachFurther(best, search) ? from.followedBy(found) : best;
+            best = found != null && found.reachFurther(best, search)
+                    ? attempt.from().followedBy(found)
+                    : best;
             if (best.complete(search)) {
                 end();
-                result.complete(best);
             } else {
-                askNext();
+                goOn(askNext());
             }
         }
 
-        private long backlogNanos(String id) {
-            SearchLink link = links.get(id);
-            return link == null ? 0 : link.backlogNanos(startNanos);
-        }
-
-        private void slow() {
-            after(FAIL_OVER_NANOS, this::silent);
-            if (!unasked.isEmpty() && takeHedge()) {
-                askNext();
+        private void late() {
+            long nowNanos = System.nanoTime();
+            boolean silent = awaited.removeIf(each -> isSilent(each, nowNanos));
+            boolean overdue = awaited.removeIf(each -> nowNanos - each.sentNanos() > PATIENCE_NANOS);
+            if (silent) {
+                goOn(askNext());
+            } else if (budget.canPay(overdue) && askNext()) {
+                budget.pay();
+                hedging.hedged();
+                goOn(true);
+            } else {
+                goOn(false);
             }
         }
 
-        private void silent() {
-            if (!unasked.isEmpty()) {
-                after(FAIL_OVER_NANOS, this::silent);
-                askNext();
+        private void goOn(boolean hasJustAsked) {
+            if (awaited.isEmpty()) {
+                end();
                 return;
             }
-            end();
-            if (anyWasPrompt || takeHedge()) {
-                result.complete(best);
-            } else {
-                refuse("the owners of old history are too slow");
-            }
+            cancelTimer();
+            long delayNanos =
+                    hasJustAsked && !unasked.isEmpty() ? Math.min(hedging.delayNanos(), PATIENCE_NANOS) : LOOK_NANOS;
+            timer = loop.schedule(this::late, delayNanos, TimeUnit.NANOSECONDS);
         }
 
-        private void after(long nanos, Runnable task) {
-            cancelTimer();
-            timer = loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
-        }
-
-        private void end() {
-            underWay.add(client, -1);
-            cancelTimer();
+        private boolean isSilent(Asked attempt, long nowNanos) {
+            return links.silenceNanos(attempt.owner(), nowNanos) >= Link.DEAD_SILENCE_NANOS;
         }
 
         private void cancelTimer() {

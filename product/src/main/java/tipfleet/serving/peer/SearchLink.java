@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -28,18 +29,22 @@ final class SearchLink implements AutoCloseable {
     private record Asked(Search search, long askedNanos, Consumer<@Nullable Findings> answer) {}
 
     private final Network network;
+    private final EventLoop loop;
     private final Endpoint endpoint;
     private final Dialer dialer;
     private final SequencedMap<Integer, Asked> unanswered = new LinkedHashMap<>();
     private @Nullable Channel open;
     private PeerFrames frames = PeerFrames.ORDERED;
     private int lastNumber;
+    private long quietSinceNanos;
+    private boolean isWatched;
 
     /** Searches wait for the first connection, but not for a later one: that peer is more likely dead. */
     private boolean hasFailed;
 
     SearchLink(Network network, EventLoop loop, Endpoint endpoint) {
         this.network = network;
+        this.loop = loop;
         this.endpoint = endpoint;
         dialer = network.dialUpgraded(loop, endpoint, this::connecting, PeerFrames.PROTOCOL, this::opened);
     }
@@ -48,33 +53,24 @@ final class SearchLink implements AutoCloseable {
         return endpoint;
     }
 
-    boolean isOpen() {
-        return open != null;
-    }
-
-    /** For how long the oldest search has gone unanswered. */
-    long backlogNanos(long nowNanos) {
-        return unanswered.isEmpty()
-                ? 0
-                : nowNanos - unanswered.firstEntry().getValue().askedNanos();
+    /** How long the peer has owed findings and sent nothing. */
+    long silenceNanos(long nowNanos) {
+        return unanswered.isEmpty() ? 0 : nowNanos - quietSinceNanos;
     }
 
     /** Returns false if the peer cannot be reached. Otherwise {@code answer} hears later, with null if the link fails. */
-    boolean ask(Search search, long nowNanos, Consumer<@Nullable Findings> answer) {
+    boolean ask(Search search, Consumer<@Nullable Findings> answer) {
         Channel channel = open;
-        if (backlogNanos(nowNanos) > STUCK_NANOS) {
-            if (channel != null) {
-                channel.close();
-            }
-            return false;
-        }
         if (channel == null && hasFailed) {
             return false;
         }
+        long nowNanos = System.nanoTime();
+        quietSinceNanos = unanswered.isEmpty() ? nowNanos : quietSinceNanos;
         unanswered.put(++lastNumber, new Asked(search, nowNanos, answer));
         if (channel != null) {
             send(channel, lastNumber, search);
         }
+        watch();
         return true;
     }
 
@@ -100,6 +96,25 @@ final class SearchLink implements AutoCloseable {
         new LinkedHashMap<>(unanswered).forEach((number, asked) -> send(channel, number, asked.search()));
     }
 
+    /** While searches are unanswered, it looks whether the oldest is stuck. */
+    private void watch() {
+        if (!isWatched && !unanswered.isEmpty()) {
+            isWatched = true;
+            loop.schedule(this::closeIfStuck, STUCK_NANOS / 2, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void closeIfStuck() {
+        isWatched = false;
+        Channel channel = open;
+        if (channel != null
+                && !unanswered.isEmpty()
+                && System.nanoTime() - unanswered.firstEntry().getValue().askedNanos() > STUCK_NANOS) {
+            channel.close();
+        }
+        watch();
+    }
+
     private void send(Channel channel, int number, Search search) {
         frames.send(channel, number, out -> SearchFrames.write(out, search));
     }
@@ -117,6 +132,7 @@ final class SearchLink implements AutoCloseable {
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
             // Frames of a connection that has failed answer searches that were given up.
             if (context.channel().equals(open)) {
+                quietSinceNanos = System.nanoTime();
                 int number = frames == PeerFrames.NUMBERED
                         ? frame.readInt()
                         : unanswered.firstEntry().getKey();

@@ -44,7 +44,7 @@ import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
 import tipfleet.serving.link.MergedPolls;
 import tipfleet.serving.link.RosterRelay;
-import tipfleet.serving.peer.OwnerSearches;
+import tipfleet.serving.peer.PeerLinks;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.relay.RelayStorage;
@@ -98,8 +98,7 @@ final class Replica implements AutoCloseable {
         Metrics.diskFree(metrics, data);
         rewind.apply(data.path(), archive);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
-        OwnerSearches peers =
-                parts.add(new OwnerSearches(network, loops.queries().next()));
+        PeerLinks peers = parts.add(new PeerLinks(network, loops.queries().next()));
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));

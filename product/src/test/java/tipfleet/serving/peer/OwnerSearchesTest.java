@@ -1,246 +1,125 @@
 package tipfleet.serving.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tipfleet.serving.http.TestServer.eventually;
 
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.hedge.RetryBudget;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.net.Credentials;
-import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
-import tipfleet.runtime.os.CurrentClient;
-import tipfleet.runtime.os.Resources;
-import tipfleet.serving.admission.ManualGate;
-import tipfleet.serving.executor.SnapshotSource;
-import tipfleet.serving.http.Listening;
-import tipfleet.serving.http.QueryLimits;
-import tipfleet.serving.http.QueryServer;
-import tipfleet.serving.replica.QueryPort;
+import tipfleet.serving.link.Link;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 
-/** Real links to query ports whose owners each have some heights, and may stall. */
+/** The race over owners, on links that do what their replicas' names say. */
 class OwnerSearchesTest {
     private static final Search SEARCH =
-            new Search(Indexes.HISTORY, RunKey.of(new Shards(1), new Address(2, 3, -4)), 9, Search.WHOLE_BLOCK, 0, 100);
-    private static final List<String> BOTH = List.of("first", "second");
+            new Search(Indexes.HISTORY, RunKey.of(new Shards(1), new Address(2, 3, -4)), ScanRange.down(9, 0, 100));
+    private static final Findings ALL = new Findings(List.of(), -1);
+    private static final Findings NEWER = new Findings(List.of(), 6);
 
-    private final Resources open = new Resources();
-    private final Network network = Network.loopback(Credentials.generate());
-    private final EventLoop loop = loops().next();
-    private final OwnerSearches searches = new OwnerSearches(network, loop);
-    private final Map<String, Endpoint> endpoints = new HashMap<>();
-    private final CompletableFuture<Boolean> unstalled = new CompletableFuture<>();
+    private final EventLoopGroup loops = Transport.eventLoops("race", 1);
+    private final List<String> asked = new CopyOnWriteArrayList<>();
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private final RetryBudget budget = new RetryBudget();
+    private final OwnerSearches searches = new OwnerSearches(loops.next(), new NamedLinks(), budget);
 
     @AfterEach
     void stop() {
-        unstalled.complete(true);
-        searches.close();
-        open.close();
+        Transport.stop(loops);
     }
 
     @Test
-    void anOwnerThatHasOnlyTheNewerRunsHandsOnToTheNext() {
-        start("first", search -> downTo(7, search));
-        start("second", search -> downTo(0, search));
+    void anOwnerThatIsKnownToBeSilentIsNotAsked() {
+        silent.add("slow");
 
-        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+        assertThat(ask("slow", "partial").join()).isEqualTo(NEWER);
+        assertThat(asked).containsExactly("partial");
     }
 
     @Test
-    void aRisingSearchIsHandedOnAboveWhatTheFirstOwnerHas() {
-        start("first", search -> upTo(2, search));
-        start("second", search -> upTo(9, search));
-        Search rising = SEARCH.over(ScanRange.up(0, 9, 100));
-        BOTH.forEach(id -> eventually()
-                .ignoreExceptions()
-                .until(() -> searches.ask(List.of(id), rising).join().nextHeight() > 0));
+    void anOwnerThatFallsSilentHandsOnWhateverTheBudget() {
+        spendTheBudget();
 
-        assertThat(searches.ask(BOTH, rising).join()).isEqualTo(upTo(9, rising));
+        assertThat(ask("dying", "whole").join()).isEqualTo(ALL);
     }
 
     @Test
-    void whatNoOwnerHasIsLeftForTheArchiveAndNeverCountsAsSearched() {
-        start("second", search -> downTo(7, search));
-        start("first", search -> downTo(0, search)).close();
+    void aLinkThatBreaksHandsOnWhateverTheBudget() {
+        spendTheBudget();
 
-        assertThat(searches.ask(List.of("gone", "first", "second"), SEARCH).join())
-                .isEqualTo(downTo(7, SEARCH));
+        assertThat(ask("broken", "whole").join()).isEqualTo(ALL);
     }
 
     @Test
-    void aStalledOwnerCostsAHedge() {
-        start("first", this::stall);
-        start("second", search -> downTo(0, search));
-        openLinkTo("second");
-
-        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+    void aSlowOwnerGetsAHedgeBesideIt() {
+        assertThat(ask("slow", "whole").join()).isEqualTo(ALL);
     }
 
     @Test
-    void aLinkThatIsStillOpeningIsGivenLongerThanAHedge() throws IOException {
-        ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        endpoints.put("first", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
-        start("second", search -> downTo(0, search));
-        openLinkTo("second");
-        long startNanos = System.nanoTime();
+    void whenEveryOwnerIsSlowTheBudgetBoundsTheFurtherSearchesAndNothingCountsAsSearched() {
+        spendTheBudget();
+        budget.earn(50);
 
-        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(200));
+        List<CompletableFuture<Findings>> results = Stream.generate(() -> ask("slow", "slow too", "slow as well"))
+                .limit(400)
+                .toList();
+
+        assertThat(results).map(CompletableFuture::join).containsOnly(Findings.none(SEARCH));
+        assertThat(searches.sent()).isEqualTo(400 + 5);
     }
 
     @Test
-    void deadOwnersDoNotCountAmongTheFewThatAreAsked() {
-        start("second", search -> downTo(0, search));
+    void besideAPromptOwnerASlowOneLeavesTheRestToTheArchiveWhateverTheBudget() {
+        spendTheBudget();
 
-        assertThat(searches.ask(List.of("a", "b", "c", "d", "second"), SEARCH).join())
-                .isEqualTo(downTo(0, SEARCH));
+        assertThat(ask("partial", "slow").join()).isEqualTo(NEWER);
     }
 
-    @Test
-    void whenEveryOwnerIsSlowMostSearchesAreRefusedRatherThanSentToTheArchive() {
-        start("first", this::stall);
-        start("second", this::stall);
-
-        List<CompletableFuture<Findings>> results =
-                Stream.generate(() -> searches.ask(BOTH, SEARCH)).limit(400).toList();
-
-        assertThat(results.stream()
-                        .filter(result ->
-                                result.handle((found, _) -> found != null).join()))
-                .hasSizeLessThan(80);
+    private CompletableFuture<Findings> ask(String... owners) {
+        return searches.ask(List.of(owners), "asker", SEARCH);
     }
 
-    @Test
-    void aClientWithTooManySearchesUnderWayLeavesRoomForAnother() {
-        start("first", this::stall);
-        // One task of the loop asks them all, so that none can end meanwhile.
-        List<CompletableFuture<Findings>> lasts = CompletableFuture.supplyAsync(
-                        () -> List.of(lastOf(600, "192.0.2.1", BOTH), lastOf(1, "192.0.2.2", List.of())), loop)
-                .join();
-
-        assertThat(lasts.getFirst()).isCompletedExceptionally();
-        assertThat(lasts.getLast()).isCompletedWithValue(Findings.none(SEARCH));
+    private void spendTheBudget() {
+        while (budget.canPay(true)) {
+            budget.pay();
+        }
     }
 
-    @Test
-    void besideAPromptOwnerASilentOneLeavesTheRestToTheArchiveWhateverTheBudget() {
-        start("first", search -> downTo(7, search));
+    private final class NamedLinks implements OwnerLinks {
+        @Override
+        public List<String> inOrder(List<String> ids, String askingReplica) {
+            return ids;
+        }
 
-        eventually().until(() -> {
-            ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            endpoints.put("second", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
-            searches.replicasChanged(Map.copyOf(endpoints));
-            List<CompletableFuture<Findings>> spendTheBudget = Stream.generate(
-                            () -> searches.ask(List.of("second"), SEARCH))
-                    .limit(100)
-                    .toList();
-            Findings beside =
-                    searches.ask(BOTH, SEARCH).exceptionally(_ -> null).join();
-            return downTo(7, SEARCH).equals(beside) && spendTheBudget.getLast().isCompletedExceptionally();
-        });
-    }
+        @Override
+        public long silenceNanos(String id, long nowNanos) {
+            return silent.contains(id) ? Link.DEAD_SILENCE_NANOS : 0;
+        }
 
-    @Test
-    void besideAPromptOwnerOneThatHasLongBeenSilentIsNotAsked() {
-        start("first", search -> downTo(7, search));
-
-        eventually().until(() -> {
-            ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            endpoints.put("second", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
-            searches.replicasChanged(Map.copyOf(endpoints));
-            searches.ask(List.of("second"), SEARCH).exceptionally(_ -> null).join();
-            long before = searches.calls();
-
-            Findings found = searches.ask(BOTH.reversed(), SEARCH)
-                    .exceptionally(_ -> null)
-                    .join();
-            long made = searches.calls() - before;
-            // This shows that the link has not been given up meanwhile.
-            searches.ask(List.of("second"), SEARCH).exceptionally(_ -> null).join();
-            return downTo(7, SEARCH).equals(found) && made == 1 && searches.calls() == before + 2;
-        });
-    }
-
-    private CompletableFuture<Findings> lastOf(int count, String client, List<String> owners) {
-        return CurrentClient.callAs(
-                InetAddress.ofLiteral(client),
-                () -> Stream.generate(() -> searches.ask(owners, SEARCH))
-                        .limit(count)
-                        .toList()
-                        .getLast());
-    }
-
-    /** On a crowded machine a first handshake outlasts a search's patience. */
-    private void openLinkTo(String id) {
-        eventually()
-                .ignoreExceptions()
-                .until(() -> searches.ask(List.of(id), SEARCH).join().complete(SEARCH));
-    }
-
-    private Findings stall(Search search) {
-        unstalled.join();
-        return downTo(0, search);
-    }
-
-    /** One entry at each height. */
-    private static Findings downTo(long lowest, Search search) {
-        return new Findings(
-                LongStream.iterate(search.range().top(), height -> height >= lowest, height -> height - 1)
-                        .mapToObj(height -> new RunEntry(height, 3, Bytes.wrap(new byte[(int) height])))
-                        .toList(),
-                Math.min(search.range().top(), lowest - 1));
-    }
-
-    private static Findings upTo(long highest, Search search) {
-        return new Findings(
-                LongStream.rangeClosed(search.range().start(), highest)
-                        .mapToObj(height -> new RunEntry(height, 3, Bytes.EMPTY))
-                        .toList(),
-                highest + 1);
-    }
-
-    private QueryServer start(String id, Function<Search, Findings> history) {
-        SnapshotSource source =
-                QueryPort.source(new ManualGate(), new PrometheusRegistry(), QueryLimits.DEFAULT, false);
-        QueryServer server = open.add(QueryPort.start(
-                id,
-                Listening.on(new Endpoint("127.0.0.1", 0)),
-                QueryLimits.DEFAULT,
-                network,
-                source,
-                history,
-                loops()));
-        endpoints.put(id, new Endpoint("127.0.0.1", server.port()));
-        searches.replicasChanged(Map.copyOf(endpoints));
-        return server;
-    }
-
-    private EventLoopGroup loops() {
-        EventLoopGroup loops = Transport.eventLoops("test", 1);
-        open.add(() -> Transport.stop(loops));
-        return loops;
+        @Override
+        public boolean search(String id, Search search, Consumer<Findings> answer) {
+            asked.add(id);
+            switch (id) {
+                case "whole" -> loops.execute(() -> answer.accept(ALL));
+                case "partial" -> loops.execute(() -> answer.accept(NEWER));
+                case "broken" -> loops.execute(() -> answer.accept(null));
+                case "dying" -> silent.add(id);
+                default -> {}
+            }
+            return true;
+        }
     }
 }
