@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -177,21 +175,13 @@ public final class RpcEndpoint implements AutoCloseable {
             byte[] password = url.getAuthority().substring(0, at).getBytes(UTF_8);
             head.headers().set("Authorization", "Basic " + Base64.getEncoder().encodeToString(password));
         }
-        try {
-            HttpConnections connections = Hosts.isSecure(target) ? secure() : plain;
-            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
-            if (filter == null) {
-                return connections.exchangeOnce(server(target), head, body, left);
-            }
-            Answer answer = connections.exchange(server(target), head, new Body.Bytes(body), filter, left);
-            return answer.body().length > 0 ? answer : new Answer(answer.status(), answer.headers(), filter.kept());
-        } catch (IOException e) {
-            if (e.getCause() instanceof ExecutionException failed
-                    && failed.getCause() instanceof AnswerTooLargeException tooLarge) {
-                throw tooLarge;
-            }
-            throw e.getCause() instanceof TimeoutException ? new HttpTimeoutException("timed out") : e;
+        HttpConnections connections = Hosts.isSecure(target) ? secure() : plain;
+        Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        if (filter == null) {
+            return connections.exchangeOnce(server(target), head, body, left);
         }
+        Answer answer = connections.exchange(server(target), head, new Body.Bytes(body), filter, left);
+        return answer.body().length > 0 ? answer : new Answer(answer.status(), answer.headers(), filter.kept());
     }
 
     private synchronized HttpConnections secure() {

@@ -17,19 +17,26 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.Parallel;
 
-/** A blocking HTTP/1.1 client, for any number of threads. Each connection carries one request at a time, and is kept for the next. */
+/**
+ * An HTTP/1.1 client on one event loop, for any number of threads. Each connection carries one request at a time, and is kept for the next.
+ * A request that runs out of time fails with an {@link java.net.http.HttpTimeoutException}.
+ */
 public final class HttpConnections implements AutoCloseable {
     /** A request's body. The caller sets its length in the head. */
     public sealed interface Body {
@@ -51,14 +58,31 @@ public final class HttpConnections implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Answers are never compared.
     public record Answer(int status, HttpHeaders headers, byte[] body) {}
 
+    /** Where new connections go if a name has several addresses. Either way they try the others when one fails. */
+    public enum Spread {
+        /** To the last one that worked, since the servers behind the others may be in another state. */
+        ONE_ADDRESS,
+        ALL_ADDRESSES
+    }
+
+    /** @param review how long a connection is used, on average, before its name is looked up again */
+    record Names(Parallel.Call<String, List<InetAddress>> resolver, Duration review) {
+        static final Names SYSTEM = new Names(host -> List.of(InetAddress.getAllByName(host)), Duration.ofMinutes(1));
+    }
+
     private static final int USUAL_MAX_ANSWER_BYTES = 1 << 28;
 
     final int maxAnswerBytes;
     final EventLoop loop;
     final @Nullable InetAddress source;
     final @Nullable BiConsumer<Channel, Endpoint> tls;
-    private final Map<Endpoint, Deque<HttpConnection>> idle = new ConcurrentHashMap<>();
-    private final Set<HttpConnection> all = ConcurrentHashMap.newKeySet();
+    final Spread spread;
+    final Names names;
+
+    /** The loop owns it. */
+    private final Map<Endpoint, ServerConnections> servers = new HashMap<>();
+
+    private final Set<Channel> all = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     /** Binds each connection to {@code source} and lets {@code tls} secure it, where they are given. */
@@ -71,10 +95,27 @@ public final class HttpConnections implements AutoCloseable {
             @Nullable InetAddress source,
             @Nullable BiConsumer<Channel, Endpoint> tls,
             int maxAnswerBytes) {
+        this(loop, source, tls, maxAnswerBytes, Spread.ONE_ADDRESS, Names.SYSTEM);
+    }
+
+    HttpConnections(
+            EventLoop loop,
+            @Nullable InetAddress source,
+            @Nullable BiConsumer<Channel, Endpoint> tls,
+            int maxAnswerBytes,
+            Spread spread,
+            Names names) {
         this.maxAnswerBytes = maxAnswerBytes;
         this.loop = loop;
         this.source = source;
         this.tls = tls;
+        this.spread = spread;
+        this.names = names;
+    }
+
+    /** For a service that is the same at all of its addresses. */
+    public static HttpConnections spreading(EventLoop loop, @Nullable BiConsumer<Channel, Endpoint> tls) {
+        return new HttpConnections(loop, null, tls, USUAL_MAX_ANSWER_BYTES, Spread.ALL_ADDRESSES, Names.SYSTEM);
     }
 
     /** Trusts what the JDK trusts, and checks the host's name. */
@@ -103,65 +144,74 @@ public final class HttpConnections implements AutoCloseable {
     /** For a request that must not arrive twice. */
     public Answer exchangeOnce(Endpoint server, HttpRequest head, byte[] body, Duration timeout)
             throws IOException, InterruptedException {
-        return exchange(server, head, new Body.Bytes(body), null, timeout, false);
+        return await(new HttpExchange(server, head, new Body.Bytes(body), null, timeout, false));
     }
 
     /** A kept connection may have been closed unnoticed, so a request that gets no answer on one is sent again on a new one. */
     public Answer exchange(Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout)
             throws IOException, InterruptedException {
-        return exchange(server, head, body, sink, timeout, true);
+        return await(new HttpExchange(server, head, body, sink, timeout, true));
     }
 
-    private Answer exchange(
-            Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout, boolean mayRepeat)
-            throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        Deque<HttpConnection> waiting = idle.get(server);
-        HttpConnection kept = waiting == null ? null : waiting.pollFirst();
-        try {
-            if (kept != null) {
-                try {
-                    return kept.exchange(head, body, sink, deadlineNanos);
-                } catch (ExecutionException e) {
-                    if (!mayRepeat || kept.hasAnswerBegun()) {
-                        throw e;
-                    }
-                }
-            }
-            return connect(server).exchange(head, body, sink, deadlineNanos);
-        } catch (ExecutionException e) {
-            throw new IOException("cannot reach " + server + ": " + e.getCause(), e);
-        } catch (TimeoutException e) {
-            throw new IOException(server + " gave no answer in " + timeout.toMillis() + " ms", e);
-        }
+    /** Like {@link #exchange}, for a request with no body. It does not block, and the result comes on the loop. */
+    public CompletableFuture<Answer> start(Endpoint server, HttpRequest head, Duration timeout) {
+        return start(new HttpExchange(server, head, Body.NONE, null, timeout, true));
     }
 
     @Override
     public void close() {
         closed = true;
-        all.forEach(HttpConnection::discard);
+        all.forEach(Channel::close);
     }
 
-    void keep(Endpoint server, HttpConnection connection) {
-        idle.computeIfAbsent(server, _ -> new ConcurrentLinkedDeque<>()).addFirst(connection);
+    boolean isClosed() {
+        return closed;
     }
 
-    void forget(Endpoint server, HttpConnection connection) {
-        all.remove(connection);
-        idle.computeIfPresent(server, (_, waiting) -> {
-            waiting.remove(connection);
-            return waiting;
-        });
-    }
-
-    private HttpConnection connect(Endpoint server) {
-        HttpConnection connection = new HttpConnection(this, server);
-        all.add(connection);
-        // A name look-up cannot be given a timeout, so it runs on a thread that the caller can leave behind.
-        Thread.startVirtualThread(connection::open);
+    void track(Channel channel) {
+        all.add(channel);
+        channel.closeFuture().addListener(_ -> all.remove(channel));
         if (closed) {
-            connection.discard();
+            channel.close();
         }
-        return connection;
+    }
+
+    private CompletableFuture<Answer> start(HttpExchange exchange) {
+        if (loop.inEventLoop()) {
+            begin(exchange);
+        } else {
+            loop.execute(() -> begin(exchange));
+        }
+        return exchange.result;
+    }
+
+    private void begin(HttpExchange exchange) {
+        exchange.timeOn(loop);
+        servers.computeIfAbsent(exchange.server, server -> new ServerConnections(this, server))
+                .send(exchange);
+    }
+
+    /**
+     * A virtual thread's own timeout would wake the JDK's timer thread twice. Only a transfer can hold its loop up on a disk, and so needs
+     * one.
+     */
+    private Answer await(HttpExchange exchange) throws IOException, InterruptedException {
+        CompletableFuture<Answer> result = start(exchange);
+        try {
+            if (!exchange.isSmall()) {
+                try {
+                    return result.get(exchange.nanosLeft(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException e) {
+                    exchange.timeOut();
+                }
+            }
+            return result.get();
+        } catch (ExecutionException e) {
+            throw (IOException) Objects.requireNonNull(e.getCause());
+        } catch (InterruptedException e) {
+            exchange.timeOut();
+            loop.execute(() -> exchange.expire(loop));
+            throw e;
+        }
     }
 }

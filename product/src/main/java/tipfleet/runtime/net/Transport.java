@@ -53,6 +53,10 @@ public final class Transport {
         static final EventLoop LOOP = eventLoops("api", 1).next();
     }
 
+    private static final class ArchiveReads {
+        static final EventLoop LOOP = eventLoops("archive-reads", 1).next();
+    }
+
     private static final class Duplicate {
         static final MethodHandle DUP = Libc.function("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     }
@@ -60,6 +64,11 @@ public final class Transport {
     /** The one loop of all of a process's {@link ApiServer}s and HTTP clients. It only moves bytes. */
     public static EventLoop apiLoop() {
         return Api.LOOP;
+    }
+
+    /** The one loop on which a process reads the archive for queries. */
+    public static EventLoop archiveLoop() {
+        return ArchiveReads.LOOP;
     }
 
     public static EventLoopGroup eventLoops(String name, int threads) {

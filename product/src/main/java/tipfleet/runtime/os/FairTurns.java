@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class FairTurns {
 
     private final IntSupplier places;
     private final int few;
+    private final Supplier<SequencedSet<Runnable>> queues;
     private final Map<InetAddress, Integer> held = new HashMap<>();
 
     /** The client whose turn is next comes first. */
@@ -32,11 +34,16 @@ public final class FairTurns {
     private int total;
 
     public FairTurns(int places) {
-        this(() -> places, 1);
+        this(() -> places, 1, LinkedHashSet::new);
     }
 
-    /** The number of places may change at any time. Work that has begun keeps its place. An address may use the reserve until it has {@code few}. */
-    public FairTurns(IntSupplier places, int few) {
+    /**
+     * @param places their number may change at any time, and work that has begun keeps its place
+     * @param few an address may use the reserve until it has so many
+     * @param queues makes the queue of one address, in whose order its work starts
+     */
+    public FairTurns(IntSupplier places, int few, Supplier<SequencedSet<Runnable>> queues) {
+        this.queues = queues;
         this.few = few;
         this.places = places;
     }
@@ -51,7 +58,7 @@ public final class FairTurns {
         if (hasPlaceFor(client, places.getAsInt())) {
             start(client, start);
         } else {
-            waiting.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(start);
+            waiting.computeIfAbsent(client, _ -> queues.get()).add(start);
         }
     }
 
@@ -83,7 +90,7 @@ public final class FairTurns {
     }
 
     /** False if it has started. */
-    private synchronized boolean withdraw(InetAddress client, Runnable start) {
+    public synchronized boolean withdraw(InetAddress client, Runnable start) {
         SequencedSet<Runnable> queue = waiting.get(client);
         boolean waited = queue != null && queue.remove(start);
         waiting.computeIfPresent(client, (_, left) -> left.isEmpty() ? null : left);

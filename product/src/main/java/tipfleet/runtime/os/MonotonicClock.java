@@ -13,4 +13,9 @@ public final class MonotonicClock {
     public static long nanos() {
         return System.nanoTime() - ORIGIN;
     }
+
+    /** A reading of {@link System#nanoTime}, on this clock. */
+    public static long of(long systemNanos) {
+        return systemNanos - ORIGIN;
+    }
 }

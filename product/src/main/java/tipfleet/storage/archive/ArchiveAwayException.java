@@ -14,7 +14,7 @@ public class ArchiveAwayException extends IOException {
     private static final long serialVersionUID = 1;
 
     /** The action is what was being done, as in "read records/x". */
-    static ArchiveAwayException of(String action, String store, String reason, Exception cause) {
+    static ArchiveAwayException of(String action, String store, String reason, Throwable cause) {
         String message = "cannot %s in the archive %s: %s".formatted(action, store, reason);
         if (cause instanceof ArchiveRefusedException || cause.getCause() instanceof AccessDeniedException) {
             return new ArchiveRefusedException(message, cause);

@@ -8,7 +8,7 @@ public final class ArchiveBusyException extends ArchiveAwayException {
         super(message);
     }
 
-    ArchiveBusyException(String message, Exception cause) {
+    ArchiveBusyException(String message, Throwable cause) {
         super(message, cause);
     }
 }

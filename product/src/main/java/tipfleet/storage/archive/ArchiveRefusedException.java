@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public class ArchiveRefusedException extends ArchiveAwayException {
     private static final long serialVersionUID = 1;
 
-    public ArchiveRefusedException(String message, @Nullable Exception cause) {
+    public ArchiveRefusedException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 }

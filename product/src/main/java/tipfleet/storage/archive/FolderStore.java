@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.DurableFiles;
@@ -43,6 +44,7 @@ public final class FolderStore implements ObjectStore {
     private final Path root;
     private final Path drafts;
     private final TimedCalls calls;
+    private final QueryReads reads;
     private final AtomicLong writes = new AtomicLong();
 
     /** Once the folder has shown a marker, one without it is a bare mount point. */
@@ -53,6 +55,11 @@ public final class FolderStore implements ObjectStore {
         root = folder.toAbsolutePath().normalize();
         drafts = root.resolve(".drafts");
         calls = new TimedCalls(root.toString());
+        // A hedge would only give the disk more to do.
+        reads = new QueryReads(
+                root.toString(),
+                false,
+                read -> calls.attempt(read, () -> range(root.resolve(read.key()), read.offset(), read.length())));
     }
 
     private interface Step<T> {
@@ -101,14 +108,12 @@ public final class FolderStore implements ObjectStore {
     @Override
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
         Path file = file(key);
-        return calls.call(
-                "read " + key,
-                timeout,
-                () -> read(file, () -> {
-                    try (SeekableByteChannel channel = Files.newByteChannel(file)) {
-                        return Channels.newInputStream(channel.position(offset)).readNBytes(length);
-                    }
-                }));
+        return calls.call("read " + key, timeout, () -> range(file, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> read(RangeRead read) {
+        return reads.read(read);
     }
 
     @Override
@@ -303,6 +308,14 @@ public final class FolderStore implements ObjectStore {
     private static StoredObject describe(String key, BasicFileAttributes attributes) {
         return new StoredObject(
                 key, attributes.size(), attributes.lastModifiedTime().toInstant());
+    }
+
+    private Optional<byte[]> range(Path file, long offset, int length) throws IOException {
+        return read(file, () -> {
+            try (SeekableByteChannel channel = Files.newByteChannel(file)) {
+                return Channels.newInputStream(channel.position(offset)).readNBytes(length);
+            }
+        });
     }
 
     /** An object that is found needs no proof of where. */

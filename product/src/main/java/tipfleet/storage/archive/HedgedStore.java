@@ -15,10 +15,7 @@ import tipfleet.runtime.os.Parallel;
  * mostly chance, so that cuts their tail. The slower copy of a write may land after the call has returned, so a key must name its content.
  */
 final class HedgedStore extends ForwardingStore {
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-    /** A moving mean. Threads may lose each other's samples. */
-    private volatile long usualNanos = LEAST_PATIENCE_NANOS;
+    private final HedgeDelay delay = new HedgeDelay(2);
 
     HedgedStore(ObjectStore store) {
         super(store);
@@ -51,16 +48,14 @@ final class HedgedStore extends ForwardingStore {
 
     private <T> T hedge(Duration timeout, Parallel.Call<Duration, T> request) throws ArchiveAwayException {
         long beganNanos = System.nanoTime();
-        long usual = usualNanos;
-        long patience = Math.max(LEAST_PATIENCE_NANOS, 2 * usual);
         CompletableFuture<T> first = Parallel.start(timeout, request);
         CompletableFuture<T> second = new CompletableFuture<Duration>()
-                .completeOnTimeout(timeout, patience, TimeUnit.NANOSECONDS)
+                .completeOnTimeout(timeout, delay.nanos(), TimeUnit.NANOSECONDS)
                 .thenCompose(left -> first.isDone() ? first : Parallel.start(left, request))
                 .exceptionallyCompose(_ -> first);
         try {
             T result = Parallel.await(first.applyToEither(second, Function.identity()));
-            usualNanos = usual + (System.nanoTime() - beganNanos - usual) / 16;
+            delay.answeredAfter(System.nanoTime() - beganNanos);
             return result;
         } catch (IOException e) {
             throw e instanceof ArchiveAwayException away

@@ -39,6 +39,7 @@ public interface ObjectStore extends AutoCloseable {
      * it must not block either. Cancel a read that is no longer wanted.
      *
      * <p>It fails with an {@link ArchiveBusyException} if the store or this process has too many reads, and otherwise as {@code get} does.
+     * A bucket and a folder follow the {@link ReadSchedule}. Other stores use a thread for each read, and have no limit.
      */
     default CompletableFuture<Optional<byte[]>> read(RangeRead read) {
         return Parallel.start(

@@ -6,7 +6,7 @@ import java.net.InetAddress;
  * A query's read of part of an object: see {@link ObjectStore#read}.
  *
  * @param client whose query it is, since clients take turns
- * @param deadlineNanos by {@link System#nanoTime}
+ * @param deadlineNanos by {@link System#nanoTime}. Give all reads of a call the same one, so that they are served or refused together
  */
 public record RangeRead(String key, long offset, int length, InetAddress client, long deadlineNanos) {
     public RangeRead {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportedDamageException extends ArchiveAwayException {
     private static final long serialVersionUID = 1;
 
-    ReportedDamageException(String message, @Nullable Exception cause) {
+    ReportedDamageException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 }

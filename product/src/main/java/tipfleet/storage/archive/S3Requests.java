@@ -8,16 +8,25 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Date;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.AnswerTooLargeException;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.HttpConnections;
 import tipfleet.runtime.net.HttpConnections.Answer;
@@ -26,25 +35,24 @@ import tipfleet.runtime.net.HttpConnections.Sink;
 import tipfleet.runtime.net.Transport;
 
 /**
- * Signs requests to one bucket, sends them, and repeats those that the server asks to have
- * repeated. The SDK's own client costs several times the processor; journal/archive.md has the figures.
+ * Signs requests to one bucket, sends them, and says which failures may pass. The SDK's own client costs several times the processor;
+ * journal/archive.md has the figures.
  */
 final class S3Requests implements AutoCloseable {
-    private static final int ATTEMPTS = 3;
-
-    /** Sealing a segment takes up to 1,000 requests. With a third throttled, 1 in 60,000 then fails. */
-    private static final int ATTEMPTS_WHILE_THROTTLED = 10;
-
     /** Amazon's answer to a conditional write that has raced with another request. */
     private static final int CONFLICT = 409;
 
-    private static final int FIRST_PAUSE_MILLIS = 40;
-    private static final int LONGEST_PAUSE_MILLIS = 640;
     private static final Duration HARMLESS_SKEW = Duration.ofMinutes(4);
 
     /** Transfers read and write files on this loop, so a slow disk must not hold up the small calls on the other. */
     private static final class Transfers {
         static final EventLoop LOOP = Transport.eventLoops("archive", 1).next();
+    }
+
+    /** Where the body of an answer goes. */
+    interface Download extends Sink {
+        /** Drops what an answer that broke off has left. */
+        void restart() throws IOException;
     }
 
     record Request(
@@ -53,7 +61,7 @@ final class S3Requests implements AutoCloseable {
             Map<String, String> query,
             Map<String, String> headers,
             Body body,
-            @Nullable Sink sink) {
+            @Nullable Download sink) {
         static Request of(HttpMethod method, String key, Map<String, String> headers) {
             return new Request(method, key, Map.of(), headers, Body.NONE, null);
         }
@@ -61,9 +69,10 @@ final class S3Requests implements AutoCloseable {
 
     private final S3Signer signer;
     private final Endpoint server;
-    private final AwsCredentialsProvider credentials;
+    private final FreshKeys keys;
     private final HttpConnections calls;
     private final HttpConnections transfers;
+    private final HttpConnections reads;
 
     /** The server's time as far as it is known. It refuses a signature that is dated minutes away. */
     private volatile Clock clock;
@@ -73,32 +82,57 @@ final class S3Requests implements AutoCloseable {
         this.clock = clock;
         signer = new S3Signer(bucket, region);
         this.server = Hosts.endpoint(bucket);
-        this.credentials = credentials;
+        keys = new FreshKeys(credentials, System::nanoTime);
         BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? HttpConnections.publicTls() : null;
-        calls = new HttpConnections(Transport.apiLoop(), null, tls);
-        transfers = new HttpConnections(Transfers.LOOP, null, tls);
+        calls = HttpConnections.spreading(Transport.apiLoop(), tls);
+        transfers = HttpConnections.spreading(Transfers.LOOP, tls);
+        reads = HttpConnections.spreading(Transport.archiveLoop(), tls);
     }
 
-    Answer send(Request request, Duration timeout) throws IOException, InterruptedException {
+    /** Repeats the request after each setback that may pass, and tells {@code setbacks} of it. */
+    Answer send(Request request, Duration timeout, Consumer<Setback> setbacks)
+            throws IOException, InterruptedException {
         Deadline deadline = Deadline.after(timeout);
         boolean transfer = request.sink() != null || request.body() instanceof Body.File;
         for (int attempt = 1; ; attempt++) {
-            Answer answer = (transfer ? transfers : calls)
-                    .exchange(server, signed(request), request.body(), request.sink(), deadline.left());
-            Duration pause = Duration.ofMillis(
-                    ThreadLocalRandom.current().nextInt(Math.min(LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << attempt)));
-            boolean passing = answer.status() == 500
-                    || answer.status() == 503
-                    || answer.status() == CONFLICT
-                    || isThrottled(answer)
-                    || (answer.status() == 403 && correctsClock(answer));
-            if (!passing
-                    || attempt >= (isThrottled(answer) ? ATTEMPTS_WHILE_THROTTLED : ATTEMPTS)
-                    || pause.compareTo(deadline.left()) >= 0) {
-                return answer;
+            HttpRequest head = signed(request, awaitKeys(deadline));
+            try {
+                Answer answer = (transfer ? transfers : calls)
+                        .exchange(server, head, request.body(), request.sink(), deadline.left());
+                if (!pause(setback(answer), attempt, deadline, setbacks)) {
+                    return answer;
+                }
+            } catch (IOException e) {
+                if (!pause(setback(e), attempt, deadline, setbacks)) {
+                    throw e;
+                }
+                if (request.sink() != null) {
+                    request.sink().restart();
+                }
             }
-            Thread.sleep(pause);
         }
+    }
+
+    /** Makes one attempt at a request with no body, on the archive's loop. */
+    CompletableFuture<Answer> start(Request request, Deadline deadline) {
+        return keys.get().thenCompose(present -> reads.start(server, signed(request, present), deadline.left()));
+    }
+
+    /** For an answer that is no success. It also learns the server's time from one that blames this host's clock. */
+    Setback setback(Answer answer) {
+        return switch (answer.status()) {
+            case 429, 503 -> isThrottled(answer) ? Setback.THROTTLED : Setback.PASSING;
+            case 500, 502, 504, CONFLICT -> Setback.PASSING;
+            case 403 -> correctsClock(answer) ? Setback.PASSING : Setback.FINAL;
+            default -> Setback.FINAL;
+        };
+    }
+
+    /** For a request that got no whole answer. */
+    static Setback setback(Throwable failure) {
+        return failure instanceof HttpTimeoutException || failure instanceof AnswerTooLargeException
+                ? Setback.FINAL
+                : Setback.PASSING;
     }
 
     static boolean isThrottled(Answer answer) {
@@ -115,16 +149,36 @@ final class S3Requests implements AutoCloseable {
     public void close() {
         calls.close();
         transfers.close();
+        reads.close();
     }
 
-    private HttpRequest signed(Request request) {
-        return signer.sign(
-                request.method(),
-                request.key(),
-                request.query(),
-                request.headers(),
-                credentials.resolveCredentials(),
-                clock.instant());
+    /** Waits for the next attempt, or returns false if there is to be none. */
+    private static boolean pause(Setback setback, int attemptsMade, Deadline deadline, Consumer<Setback> setbacks)
+            throws InterruptedException {
+        if (!setback.allowsAnother(attemptsMade)) {
+            return false;
+        }
+        setbacks.accept(setback);
+        Duration pause = Duration.ofNanos(setback.pauseNanos(attemptsMade, ThreadLocalRandom.current()));
+        if (pause.compareTo(deadline.left()) >= 0) {
+            return false;
+        }
+        Thread.sleep(pause);
+        return true;
+    }
+
+    private AwsCredentials awaitKeys(Deadline deadline) throws IOException, InterruptedException {
+        try {
+            return keys.get().get(deadline.left().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw (IOException) Objects.requireNonNull(e.getCause());
+        } catch (TimeoutException e) {
+            throw new IOException("its keys did not come in time", e);
+        }
+    }
+
+    private HttpRequest signed(Request request, AwsCredentials with) {
+        return signer.sign(request.method(), request.key(), request.query(), request.headers(), with, clock.instant());
     }
 
     private boolean correctsClock(Answer answer) {

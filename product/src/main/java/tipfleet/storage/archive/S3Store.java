@@ -22,11 +22,11 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.SdkException;
-import tipfleet.runtime.net.HttpConnections;
 import tipfleet.runtime.net.HttpConnections.Answer;
 import tipfleet.runtime.net.HttpConnections.Body;
 import tipfleet.storage.archive.S3Requests.Request;
@@ -49,31 +49,33 @@ final class S3Store implements ObjectStore {
     private final String name;
     private final String root;
     private final S3Requests requests;
+    private final QueryReads reads;
 
     /** The root is empty, or a prefix that ends in a slash. */
     S3Store(String name, String root, S3Requests requests) {
         this.name = name;
         this.root = root;
         this.requests = requests;
+        reads = new QueryReads(name, true, this::attempt);
     }
 
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
         Request request = upload(key, new Body.Bytes(content), Checksum.of(content), Map.of());
-        call("write " + key, () -> successful(requests.send(request, timeout)));
+        call("write " + key, () -> successful(send(request, timeout)));
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
         Request request = upload(key, new Body.File(file, checksum.sizeBytes()), checksum, Map.of());
-        call("write " + key, () -> successful(requests.send(request, timeout)));
+        call("write " + key, () -> successful(send(request, timeout)));
     }
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
         Request request = upload(key, new Body.Bytes(content), Checksum.of(content), Map.of("If-None-Match", "*"));
         call("write " + key, () -> {
-            Answer answer = requests.send(request, timeout);
+            Answer answer = send(request, timeout);
             if (answer.status() == NOT_IMPLEMENTED || answer.status() == BAD_REQUEST) {
                 // The server has no conditional writes.
                 if (stat(key, timeout).isEmpty()) {
@@ -89,7 +91,7 @@ final class S3Store implements ObjectStore {
     public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
         Request request = Request.of(GET, path(key), WITH_CHECKSUM);
         return call("read " + key, () -> {
-            Answer answer = requests.send(request, timeout);
+            Answer answer = send(request, timeout);
             if (isAbsent(answer)) {
                 return Optional.empty();
             }
@@ -100,27 +102,13 @@ final class S3Store implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
-        if (length == 0) {
-            return stat(key, timeout).map(_ -> new byte[0]);
-        }
-        Request request = Request.of(GET, path(key), Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1)));
-        return call("read " + key, () -> {
-            Answer answer = requests.send(request, timeout);
-            if (answer.status() == RANGE_NOT_SATISFIABLE) {
-                return Optional.of(new byte[0]);
-            }
-            if (isAbsent(answer)) {
-                return Optional.empty();
-            }
-            String range = "bytes " + offset + "-" + (offset + answer.body().length - 1) + "/";
-            if (answer.status() == OK && offset == 0 && answer.body().length <= length) {
-                // HTTP lets a server give the whole object, which is all that was asked for.
-                requireIntact(answer, Checksum.of(answer.body()));
-            } else if (!answer.headers().get(HttpHeaderNames.CONTENT_RANGE, "").startsWith(range)) {
-                throw new IOException("the server ignores ranges, or its answer was cut short");
-            }
-            return Optional.of(answer.body());
-        });
+        Request request = ranged(path(key), offset, length);
+        return call("read " + key, () -> range(send(request, timeout), offset, length));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> read(RangeRead read) {
+        return reads.read(read);
     }
 
     @Override
@@ -132,7 +120,7 @@ final class S3Store implements ObjectStore {
             Request request = new Request(GET, path(key), Map.of(), WITH_CHECKSUM, Body.NONE, sink);
             try {
                 complete = call("download " + key, () -> {
-                    Answer answer = requests.send(request, timeout);
+                    Answer answer = send(request, timeout);
                     if (isAbsent(answer)) {
                         return false;
                     }
@@ -154,7 +142,7 @@ final class S3Store implements ObjectStore {
     public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
         Request request = Request.of(HEAD, path(key), Map.of());
         return call("look up " + key, () -> {
-            Answer answer = requests.send(request, timeout);
+            Answer answer = send(request, timeout);
             if (answer.status() == NOT_FOUND) {
                 return Optional.empty();
             }
@@ -181,8 +169,8 @@ final class S3Store implements ObjectStore {
             for (boolean more = true; more && page.size() < limit; ) {
                 query.put("max-keys", Integer.toString(limit - page.size()));
                 Request request = new Request(GET, "", query, Map.of(), Body.NONE, null);
-                S3Xml listing = S3Xml.parse(
-                        successful(requests.send(request, deadline.left())).body());
+                S3Xml listing =
+                        S3Xml.parse(successful(send(request, deadline.left())).body());
                 if (!listing.field("IsTruncated").matches("true|false")) {
                     throw new IOException("the answer is not a listing");
                 }
@@ -202,7 +190,7 @@ final class S3Store implements ObjectStore {
     @Override
     public void delete(String key, Duration timeout) throws ArchiveAwayException {
         Request request = Request.of(DELETE, path(key), Map.of());
-        call("delete " + key, () -> isAbsent(requests.send(request, timeout)));
+        call("delete " + key, () -> isAbsent(send(request, timeout)));
     }
 
     @Override
@@ -215,10 +203,57 @@ final class S3Store implements ObjectStore {
         return name;
     }
 
+    private Answer send(Request request, Duration timeout) throws IOException, InterruptedException {
+        return requests.send(request, timeout, reads::choreSetBack);
+    }
+
+    private CompletableFuture<ReadOutcome> attempt(RangeRead read) {
+        return requests.start(ranged(root + read.key(), read.offset(), read.length()), read.deadline())
+                .handle((answer, failure) -> {
+                    if (failure != null) {
+                        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                        return failed(read, cause, S3Requests.setback(cause));
+                    }
+                    try {
+                        return new ReadOutcome.Answered(range(answer, read.offset(), read.length()));
+                    } catch (IOException e) {
+                        return failed(read, e, requests.setback(answer));
+                    }
+                });
+    }
+
+    private ReadOutcome failed(RangeRead read, Throwable cause, Setback setback) {
+        return new ReadOutcome.Failed(
+                ArchiveAwayException.of("read " + read.key(), name, String.valueOf(cause.getMessage()), cause),
+                setback);
+    }
+
+    /** HTTP has no empty range, so that is asked for as one byte. */
+    private static Request ranged(String path, long offset, int length) {
+        return Request.of(GET, path, Map.of("range", "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1)));
+    }
+
+    private static Optional<byte[]> range(Answer answer, long offset, int length) throws IOException {
+        if (answer.status() != RANGE_NOT_SATISFIABLE && isAbsent(answer)) {
+            return Optional.empty();
+        }
+        if (answer.status() == RANGE_NOT_SATISFIABLE || length == 0) {
+            return Optional.of(new byte[0]);
+        }
+        String range = "bytes " + offset + "-" + (offset + answer.body().length - 1) + "/";
+        if (answer.status() == OK && offset == 0 && answer.body().length <= length) {
+            // HTTP lets a server give the whole object, which is all that was asked for.
+            requireIntact(answer, Checksum.of(answer.body()));
+        } else if (!answer.headers().get(HttpHeaderNames.CONTENT_RANGE, "").startsWith(range)) {
+            throw new IOException("the server ignores ranges, or its answer was cut short");
+        }
+        return Optional.of(answer.body());
+    }
+
     private <T> T call(String action, Call<T> call) throws ArchiveAwayException {
         try {
             return call.run();
-        } catch (IOException | SdkException e) {
+        } catch (IOException e) {
             throw ArchiveAwayException.of(action, name, String.valueOf(e.getMessage()), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -289,13 +324,22 @@ final class S3Store implements ObjectStore {
                         .array());
     }
 
-    private static final class FileSink implements HttpConnections.Sink {
+    private static final class FileSink implements S3Requests.Download {
         private final FileChannel file;
         private final CRC32C crc = new CRC32C();
         private volatile @Nullable IOException failure;
 
         FileSink(FileChannel file) {
             this.file = file;
+        }
+
+        @Override
+        public void restart() throws IOException {
+            if (failure != null) {
+                throw failure;
+            }
+            file.truncate(0);
+            crc.reset();
         }
 
         @Override

@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -48,12 +50,8 @@ final class TimedCalls implements AutoCloseable {
 
     /** @param action what is being done, as in "read records/x", for the message of a failure */
     <T> T call(String action, Duration timeout, Callable<T> call) throws ArchiveAwayException {
-        Future<T> result;
-        try {
-            result = poolFor(LowPriority.ofCallingThread()).submit(call);
-        } catch (RejectedExecutionException e) {
-            throw away(action, closed ? "the node is stopping" : "too many calls wait for it", e);
-        }
+        FutureTask<T> result = new FutureTask<>(call);
+        submit(action, result);
         try {
             return result.get(timeout.toNanos(), NANOSECONDS);
         } catch (ExecutionException e) {
@@ -66,6 +64,27 @@ final class TimedCalls implements AutoCloseable {
         } finally {
             result.cancel(true);
         }
+    }
+
+    /** One attempt at a query's read, which is not begun once its deadline has passed. It does not block, and has no timeout. */
+    CompletableFuture<ReadOutcome> attempt(RangeRead read, Callable<Optional<byte[]>> call) {
+        String action = "read " + read.key();
+        CompletableFuture<ReadOutcome> outcome = new CompletableFuture<>();
+        try {
+            submit(action, () -> {
+                try {
+                    if (System.nanoTime() - read.deadlineNanos() < 0) {
+                        outcome.complete(new ReadOutcome.Answered(call.call()));
+                    }
+                } catch (Exception e) {
+                    outcome.complete(new ReadOutcome.Failed(
+                            away(action, e.toString(), new ExecutionException(e)), Setback.FINAL));
+                }
+            });
+        } catch (ArchiveAwayException e) {
+            outcome.complete(new ReadOutcome.Failed(e, Setback.FINAL));
+        }
+        return outcome;
     }
 
     /** The caller's thread opens and closes the file, so a transfer that outlives its timeout cannot write to it. */
@@ -90,6 +109,14 @@ final class TimedCalls implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         pools.values().forEach(ThreadPoolExecutor::shutdownNow);
+    }
+
+    private void submit(String action, Runnable task) throws ArchiveAwayException {
+        try {
+            poolFor(LowPriority.ofCallingThread()).execute(task);
+        } catch (RejectedExecutionException e) {
+            throw away(action, closed ? "the node is stopping" : "too many calls wait for it", e);
+        }
     }
 
     private synchronized ThreadPoolExecutor poolFor(int nice) {

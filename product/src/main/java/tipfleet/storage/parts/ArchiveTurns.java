@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import tipfleet.runtime.os.CurrentClient;
@@ -28,7 +29,7 @@ public final class ArchiveTurns {
     /** One look-up reads several runs side by side. */
     private static final int FEW = 8;
 
-    private final FairTurns turns = new FairTurns(this::atOnce, FEW);
+    private final FairTurns turns = new FairTurns(this::atOnce, FEW, LinkedHashSet::new);
     private final BooleanSupplier yielding;
     private final LongSupplier clock;
     private double finishedPerSecond;

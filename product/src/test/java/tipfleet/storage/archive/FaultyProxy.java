@@ -34,7 +34,12 @@ final class FaultyProxy implements AutoCloseable {
         /** Answers one conditional write as Amazon does when it races with another. */
         ONE_CONFLICT,
         /** Gives an object that holds the mark, whatever range is asked for. */
-        WHOLE_OBJECT
+        WHOLE_OBJECT,
+        /** These four strike once, as a balancer in front of the store may. */
+        ONE_BAD_GATEWAY,
+        ONE_GATEWAY_TIMEOUT,
+        ONE_CUT_ANSWER,
+        ONE_LOST_REQUEST
     }
 
     private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
@@ -85,7 +90,15 @@ final class FaultyProxy implements AutoCloseable {
                 Fault now = mark < 0 ? Fault.NONE : fault;
                 if (now == (upload ? Fault.DAMAGE_UPLOAD : Fault.DAMAGE_ANSWER)) {
                     buffer[mark] ^= 1;
-                } else if (now == Fault.CUT_ANSWER && !upload) {
+                } else if (now == Fault.ONE_LOST_REQUEST && upload) {
+                    fault = Fault.NONE;
+                    continue;
+                } else if ((now == Fault.ONE_BAD_GATEWAY || now == Fault.ONE_GATEWAY_TIMEOUT) && upload) {
+                    fault = Fault.NONE;
+                    refuse(from, now == Fault.ONE_BAD_GATEWAY ? "502 Bad Gateway" : "504 Gateway Timeout", "<html>");
+                    return;
+                } else if ((now == Fault.CUT_ANSWER || now == Fault.ONE_CUT_ANSWER) && !upload) {
+                    fault = now == Fault.CUT_ANSWER ? now : Fault.NONE;
                     to.getOutputStream().write(buffer, 0, mark + 1);
                     return;
                 } else if (now == Fault.FULL && upload) {

@@ -15,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -22,9 +25,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.FaultyProxy.Fault;
 
 @Tag("tools")
@@ -189,6 +195,46 @@ class S3StoreTest extends ObjectStoreContract {
             assertThat(copy).doesNotExist();
         }
         assertAway(() -> store.get("key", 3, 100, TIMEOUT), "read key");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE_BAD_GATEWAY", "ONE_GATEWAY_TIMEOUT", "ONE_CUT_ANSWER"})
+    void everyKindOfReadIsRepeatedAfterAStrayFailure(Fault stray) throws IOException {
+        store.put(FaultyProxy.MARK, MARKED, TIMEOUT);
+        Path copy = folder.resolve("copy");
+        List<Parallel.Call<String, Optional<byte[]>>> reads = List.of(
+                key -> store.get(key, TIMEOUT),
+                key -> store.get(key, 0, 1000, TIMEOUT),
+                key -> read(store, key, 0, 1000),
+                key -> store.download(key, copy, TIMEOUT) ? Optional.of(Files.readAllBytes(copy)) : Optional.empty());
+
+        for (var read : reads) {
+            proxy.fault = stray;
+            assertThat(read.with(FaultyProxy.MARK)).contains(MARKED);
+            assertThat(proxy.fault).isEqualTo(Fault.NONE);
+        }
+    }
+
+    @Test
+    void queryReadThatGetsNoAnswerIsSentAgain() throws IOException {
+        store.put(FaultyProxy.MARK, DIGITS, TIMEOUT);
+        proxy.fault = Fault.ONE_LOST_REQUEST;
+
+        assertThat(read(store, FaultyProxy.MARK, 0, 10)).contains(DIGITS);
+        assertThat(proxy.fault).isEqualTo(Fault.NONE);
+    }
+
+    @Test
+    void failedQueryReadSaysWhetherTheStoreIsBusyOrRefusesOrReportsDamage() {
+        Map.of(
+                        Fault.THROTTLE, ArchiveBusyException.class,
+                        Fault.COLD_STORAGE, ArchiveRefusedException.class,
+                        Fault.LOST_METADATA, ReportedDamageException.class)
+                .forEach((fault, kind) -> {
+                    proxy.fault = fault;
+                    assertThatThrownBy(() -> read(store, FaultyProxy.MARK, 0, 10))
+                            .isInstanceOf(kind);
+                });
     }
 
     @Test

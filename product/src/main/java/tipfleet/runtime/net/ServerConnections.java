@@ -1,0 +1,120 @@
+package tipfleet.runtime.net;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.Parallel;
+
+/** Those of the {@link HttpConnections} that go to one server, at any of its name's addresses. Their loop owns it. */
+final class ServerConnections {
+    /** An address that is silent for so long is left for the next. The last one has all the time that is left. */
+    private static final int SILENCE_MILLIS = 1000;
+
+    final HttpConnections pool;
+    final Endpoint server;
+    private final AddressOrder addresses;
+    private final Deque<HttpConnection> idle = new ArrayDeque<>();
+    private @Nullable CompletableFuture<@Nullable Throwable> lookUp;
+
+    ServerConnections(HttpConnections pool, Endpoint server) {
+        this.pool = pool;
+        this.server = server;
+        addresses = new AddressOrder(pool.spread, ThreadLocalRandom.current().nextInt());
+    }
+
+    void send(HttpExchange exchange) {
+        HttpConnection kept = idle.pollFirst();
+        if (kept == null) {
+            connect(exchange);
+        } else {
+            kept.send(exchange);
+        }
+    }
+
+    /** While the name cannot be looked up, its last addresses are used. */
+    void connect(HttpExchange exchange) {
+        exchange.mayRepeat = false;
+        exchange.connection = null;
+        var _ = lookUp().thenAccept(failure -> {
+            List<InetAddress> order = addresses.next(System.nanoTime());
+            if (failure != null && order.isEmpty()) {
+                exchange.fail(failure);
+            } else {
+                connect(exchange, order);
+            }
+        });
+    }
+
+    private void connect(HttpExchange exchange, List<InetAddress> order) {
+        if (pool.isClosed() || exchange.result.isDone()) {
+            exchange.fail(new IOException("the client is closed"));
+            return;
+        }
+        InetAddress address = order.getFirst();
+        List<InetAddress> rest = order.subList(1, order.size());
+        HttpConnection connection = new HttpConnection(this, address);
+        exchange.connection = connection;
+        var _ = connection
+                .open(new InetSocketAddress(address, server.port()), rest.isEmpty() ? 0 : SILENCE_MILLIS)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        addresses.reached(address);
+                        connection.send(exchange);
+                        return;
+                    }
+                    addresses.failed(address, System.nanoTime());
+                    if (rest.isEmpty()) {
+                        exchange.fail(failure);
+                    } else {
+                        connect(exchange, rest);
+                    }
+                });
+    }
+
+    void keep(HttpConnection connection) {
+        idle.addFirst(connection);
+    }
+
+    void forget(HttpConnection connection) {
+        idle.remove(connection);
+    }
+
+    /** The address has left a request unanswered. Its idle connections would each cost another, so they go if there is an alternative. */
+    void silent(InetAddress address) {
+        if (addresses.failed(address, System.nanoTime())) {
+            idle.stream().filter(each -> each.address.equals(address)).toList().forEach(HttpConnection::discard);
+        }
+    }
+
+    /** Looks the name up again, and retires the connection if a new one should replace it. */
+    void review(HttpConnection connection) {
+        var _ = lookUp().thenAccept(failure -> {
+            if (failure == null && addresses.replaces(connection.address)) {
+                connection.retire();
+            }
+        });
+    }
+
+    /** Gives its failure, if any. It cannot be given a timeout, so it runs on a thread that callers can leave behind. The JDK caches it. */
+    private CompletableFuture<@Nullable Throwable> lookUp() {
+        if (lookUp == null || lookUp.isDone()) {
+            lookUp = Parallel.start(server.host(), pool.names.resolver())
+                    .<@Nullable Throwable>handleAsync(
+                            (found, failure) -> {
+                                if (failure == null) {
+                                    addresses.list(found);
+                                }
+                                return failure;
+                            },
+                            pool.loop);
+        }
+        return lookUp;
+    }
+}
