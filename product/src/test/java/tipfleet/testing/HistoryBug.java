@@ -19,9 +19,9 @@ public enum HistoryBug {
     RUNS_ARE_SEALED_BEFORE_THE_ARCHIVE_HAS_THEM(
             new Edit("storage.build.SealingJob", "if (missing.isEmpty())", "if (true)")),
     A_TIME_OUT_IS_READ_AS_NOT_FOUND(new Edit(
-            "storage.search.RemoteSearch",
+            "storage.search.HistorySearch",
             "throw new HistoryUnavailableException(\"neither",
-            "if (search != null) return here.entries(); throw new HistoryUnavailableException(\"neither")),
+            "if (rest != null) return new Findings(List.of(), -1); throw new HistoryUnavailableException(\"neither")),
     A_RUN_IS_COLLECTED_WITH_NO_SUCCESSOR(
             new Edit("storage.repair.ArchiveCollector", "candidate.isWiderThan(run)", "candidate.covers(run)"));
 

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tipfleet.storage.store.Snapshot;
 
 /** Counts what each kind of query costs the archive, and how many requests of the standard mix are refused. A wrong answer throws. */
@@ -104,7 +104,7 @@ final class AgeMeasurement {
 
     private static void ask(AgedReplica replica, OldQueries.Kind kind, RandomGenerator keys, long deadlineNanos) {
         try (Snapshot snapshot = replica.pin()) {
-            if (!SlowReads.allow(deadlineNanos, () -> kind.isRight().test(snapshot, keys))) {
+            if (!QueryReads.waiting(deadlineNanos, () -> kind.isRight().test(snapshot, keys))) {
                 throw new IllegalStateException("a wrong answer: " + kind.name());
             }
         }

@@ -67,7 +67,11 @@ public final class CachedPages implements AutoCloseable {
             throw new ColdReadException();
         }
         try {
-            PageCache.read(descriptor, position, into);
+            if (!PageCache.read(descriptor, position, into)) {
+                // Only some kernels start the disk for a read that must not wait.
+                readAhead(position, into.length);
+                throw new ColdReadException(true);
+            }
         } finally {
             leave();
         }

@@ -35,11 +35,6 @@ public final class Workers {
         return new Workers(turns, pool);
     }
 
-    /** Runs each job on a thread of its own, for jobs that mostly wait for other machines. */
-    public static Workers virtualThreads() {
-        return new Workers(new FairTurns(2 * BACKLOG_BYTES / JOB_BYTES), Thread::startVirtualThread);
-    }
-
     /** Runs the job, unless the backlog has no room for that client. */
     public boolean offer(InetAddress client, int bodyBytes, Runnable job) {
         int weight = Math.min(BACKLOG_BYTES, JOB_BYTES + bodyBytes);

@@ -3,8 +3,9 @@ package tipfleet.serving.answer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import tipfleet.runtime.os.ColdReadException;
 import tipfleet.runtime.os.PageCache;
@@ -19,15 +20,11 @@ import tipfleet.storage.search.Findings;
  * answered even while this replica refuses queries. Any event loop may use it.
  */
 public final class DiskSearches {
-    /** A read that misses the page cache starts the disk, so a search tries again on its loop before it takes a thread. */
-    private static final int TRIES_ON_LOOP = 4;
-
-    private static final long RETRY_MILLIS = 1;
-
     private static final ThreadLocal<PageCache> PAGE_CACHE = ThreadLocal.withInitial(PageCache::new);
 
     private final Function<Search, Findings> history;
     private final Workers diskReaders;
+    private final Map<EventLoop, DiskWaits> waits = new ConcurrentHashMap<>();
 
     public DiskSearches(Function<Search, Findings> history, Workers diskReaders) {
         this.history = history;
@@ -64,9 +61,9 @@ public final class DiskSearches {
         void onLoop() {
             try {
                 result.complete(PAGE_CACHE.get().only(() -> history.apply(search)));
-            } catch (ColdReadException _) {
-                if (++tries < TRIES_ON_LOOP) {
-                    loop.schedule(this::onLoop, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (ColdReadException e) {
+                if (e.isFetching() && tries < DiskWaits.MOST_TRIES) {
+                    waits.computeIfAbsent(loop, DiskWaits::new).retry(tries++, this::onLoop);
                 } else if (!diskReaders.offer(client, 0, this::onThread)) {
                     result.complete(Findings.none(search));
                 }

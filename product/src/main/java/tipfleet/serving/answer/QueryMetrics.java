@@ -44,8 +44,6 @@ public final class QueryMetrics {
 
     private final AtomicInteger failures = new AtomicInteger();
 
-    public final Counter coldCalls;
-
     /** The port's open connections. */
     public final AtomicInteger connections = new AtomicInteger();
 
@@ -54,7 +52,6 @@ public final class QueryMetrics {
         responses = counter("tipfleet_query_responses_total", "Responses sent", "route", "status");
         refusals = counter("tipfleet_query_refusals_total", "Retryable refusals", "reason");
         dropped = counter("tipfleet_query_dropped_connections_total", "Connections closed for a limit", "reason");
-        coldCalls = counter("tipfleet_query_cold_calls_total", "Calls that left the event loop to wait for the disk");
         gateWait = Histogram.builder()
                 .name("tipfleet_query_gate_wait_seconds")
                 .help("How long requests waited for the tip to be confirmed")
@@ -114,7 +111,7 @@ public final class QueryMetrics {
         return Metrics.text(registry);
     }
 
-    private Counter counter(String name, String help, String... labels) {
+    public Counter counter(String name, String help, String... labels) {
         return Counter.builder()
                 .name(name)
                 .help(help)
@@ -123,7 +120,7 @@ public final class QueryMetrics {
                 .register(registry);
     }
 
-    private static String labelOf(Route route) {
+    public static String labelOf(Route route) {
         return switch (route) {
             case Route.Rpc _ -> "rpc";
             case Route.Translated translated -> translated.label();

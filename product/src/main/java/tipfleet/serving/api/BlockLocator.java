@@ -136,7 +136,6 @@ public record BlockLocator(List<BlockName> newestFirst) {
         Snapshot snapshot = at.snapshot();
         List<BlockName> abandoned = new ArrayList<>();
         BlockName block = last();
-        TurnTime time = new TurnTime();
         while (block != null && !block.isOnChain(snapshot)) {
             if (isBeforeFirst(block, snapshot) && isParentOfFirst(block, snapshot)) {
                 break;
@@ -144,7 +143,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
             if (isBeforeFirst(block, snapshot) && !abandoned.isEmpty()) {
                 return new Fork(abandoned, null, false);
             }
-            if (abandoned.size() == MOST_STEPS_A_TURN || (abandoned.size() > newestFirst.size() && time.isUp())) {
+            if (abandoned.size() == MOST_STEPS_A_TURN || (abandoned.size() > newestFirst.size() && TurnTime.isUp())) {
                 return new Fork(abandoned, block, true);
             }
             abandoned.add(block);

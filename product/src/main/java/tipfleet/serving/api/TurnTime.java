@@ -1,16 +1,16 @@
 package tipfleet.serving.api;
 
 import java.util.concurrent.TimeUnit;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /** Ends a turn early that waits for the archive again and again. One that ran out of time would lose all that it had read. */
 public final class TurnTime {
     /** A quarter of a cheap call's time, which leaves the rest for the step that is under way. */
     private static final long USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private final long beganNanos = System.nanoTime();
+    private TurnTime() {}
 
-    public boolean isUp() {
-        return SlowReads.areAllowed() && System.nanoTime() - beganNanos > USUAL_NANOS;
+    public static boolean isUp() {
+        return QueryReads.hasWaitedFor(USUAL_NANOS);
     }
 }

@@ -1,21 +1,16 @@
 package tipfleet.serving.executor;
 
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.Future;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tipfleet.runtime.os.ColdReadException;
 import tipfleet.runtime.os.PageCache;
 import tipfleet.runtime.os.ReadMeter;
-import tipfleet.serving.admission.HistoryLimit;
-import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
-import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.DiskWaits;
 import tipfleet.serving.answer.Loops;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
@@ -28,57 +23,64 @@ import tipfleet.serving.query.AccountsRead;
 import tipfleet.serving.query.HistoryRead;
 import tipfleet.serving.query.Read;
 import tipfleet.storage.blockfile.Prefetcher;
-import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tipfleet.storage.store.Snapshot;
 
 /**
- * Answers one event loop's admitted calls from their snapshot. Nothing tells what a query will cost, so each is tried on
- * the loop. One that would have to wait, or that reads too much, is given up there and run again as an {@link
- * OffloadedCall}.
+ * Answers one event loop's admitted calls from their snapshot. Nothing tells what a query will cost or lack, so each is run on the loop.
+ * One that stops there goes on as an {@link OpenCall}.
  */
 final class SnapshotAnswers {
     private static final long SWEEP_MILLIS = 100;
 
-    /** A query that asks owners is tried again on the loop when they answer. One that asks more often gets a thread. */
-    private static final int MOST_ARRIVALS = 1;
-
     /** About thirty JSON-RPC calls. A trip to another thread and back costs as much as five. */
     private static final int SHORT_BODY_BYTES = 4 << 10;
 
-    /** However far off its deadline is. The poll, the owners and the workers share it, and a refusal still has time to travel (P3). */
+    /** However far off its deadline is. The poll, the rounds and the workers share it, and a refusal still has time to travel (P3). */
     private static final long LONGEST_CHEAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
 
-    private final SnapshotSource source;
-    private final EventLoop loop;
+    final SnapshotSource source;
+    final EventLoop loop;
+    final DiskWaits disk;
     private final Bodies bodies = new Bodies();
     private final AnswerCache<Admitted> cache;
     private final Prefetcher ahead = new Prefetcher();
     private final PageCache pageCache = new PageCache();
     private final LoopMeter meter = new LoopMeter();
-    private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
-    private final HistoryQueue oldHistory;
+    private final Set<OpenCall> open = new LinkedHashSet<>();
     private boolean sweepScheduled;
 
-    SnapshotAnswers(SnapshotSource source, EventLoop loop, HistoryLimit limit) {
+    /** Whether a call is being run or delivered. Another must then wait, since it would overwrite the first one's body. */
+    private boolean busy;
+
+    SnapshotAnswers(SnapshotSource source, EventLoop loop) {
         this.source = source;
         this.loop = loop;
         cache = new AnswerCache<>(source.cores);
-        oldHistory = new HistoryQueue(loop, limit);
+        disk = new DiskWaits(loop);
     }
 
     /** The gate must have decided after the call had arrived. The caller keeps its pin. */
     void answer(Call call, Admitted admitted, Recipient recipient) {
-        long deadlineNanos =
-                Math.min(call.deadline().cheapNanos(), call.deadline().arrivedNanos() + LONGEST_CHEAP_NANOS);
-        Answer answer =
+        Answer cached =
                 isWorthCaching(call.route()) ? cache.get(admitted, AnswerKey.of((Route.Query<?>) call.route())) : null;
-        if (answer != null) {
-            deliver(recipient, TipName.of(admitted.tip()), answer);
-        } else if (call.body().length() > SHORT_BODY_BYTES) {
-            offload(source.readers, call, admitted, recipient, deadlineNanos);
-        } else {
-            tryOnLoop(call, admitted, recipient, deadlineNanos, MOST_ARRIVALS);
+        if (cached != null) {
+            lend(recipient, TipName.of(admitted.tip()), cached);
+            return;
+        }
+        QueryReads reads = new QueryReads();
+        boolean wasBusy = busy;
+        busy = true;
+        try {
+            switch (hasLongBody(call) ? null : runOnLoop(call, admitted, reads)) {
+                case null -> open(call, admitted, recipient, reads).resume();
+                case Attempt.Answered answered -> deliver(call, admitted, recipient, answered, true);
+                case Attempt.Failed failed -> recipient.refused(failed.refused());
+                case Attempt.Stopped stopped ->
+                    open(call, admitted, recipient, reads).awaitWhatItLacks(stopped);
+            }
+        } finally {
+            busy = wasBusy;
         }
     }
 
@@ -97,108 +99,70 @@ final class SnapshotAnswers {
 
     /** Frees the cache. Nothing may be answered afterwards. */
     void release() {
+        List.copyOf(open).forEach(OpenCall::end);
         cache.release();
-        oldHistory.release();
     }
 
-    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, long deadlineNanos, int arrivalsLeft) {
-        CallOutcome outcome;
+    static boolean hasLongBody(Call call) {
+        return call.body().length() > SHORT_BODY_BYTES;
+    }
+
+    /** The answer's body is valid until the next run. */
+    Attempt runOnLoop(Call call, Admitted admitted, QueryReads reads) {
+        meter.readBytes = 0;
+        Attempt attempt = pageCache.only(
+                () -> meter.measure(() -> reads.suspending(() -> Attempt.of(call, admitted, source, bodies))));
+        if (attempt instanceof Attempt.Answered) {
+            source.costlyPace.answeredCheapCall();
+        }
+        return attempt;
+    }
+
+    /** @param borrowed whether the body is the loop's, which the next run reuses */
+    void deliver(Call call, Admitted admitted, Recipient recipient, Attempt.Answered answered, boolean borrowed) {
+        if (isWorthCaching(call.route())) {
+            cache.offer(admitted, AnswerKey.of((Route.Query<?>) call.route()), answered.answer());
+        }
+        if (borrowed) {
+            lend(recipient, answered.tip(), answered.answer());
+        } else {
+            recipient.answered(answered.tip(), answered.answer());
+        }
+    }
+
+    /** Goes on with an open call on the loop: at once if it can, so that the answer leaves with the frames that caused it. Any thread may call it. */
+    void whenFree(Runnable step) {
+        if (!loop.inEventLoop() || busy) {
+            Loops.offer(loop, () -> whenFree(step));
+            return;
+        }
+        busy = true;
         try {
-            meter.readBytes = 0;
-            outcome = oldHistory.admits(call, recipient)
-                    ? read(call, admitted)
-                    : SlowReads.onlyHere(() -> read(call, admitted));
-        } catch (NotCoveredException e) {
-            CompletableFuture<?> arrival = e.arrival();
-            if (!oldHistory.admits(call, recipient)) {
-                awaitTurn(call, admitted, recipient, deadlineNanos);
-            } else if (arrival != null && arrivalsLeft > 0) {
-                retryAfter(
-                        arrival,
-                        call,
-                        pinned(admitted),
-                        oldHistory.counted(call, recipient),
-                        deadlineNanos,
-                        arrivalsLeft - 1);
-            } else {
-                offload(source.waiters, call, admitted, recipient, deadlineNanos);
-            }
-            return;
-        } catch (ColdReadException _) {
-            source.metrics.coldCalls.inc();
-            offload(source.diskReaders, call, admitted, recipient, deadlineNanos);
-            return;
-        } catch (CostlyCallException _) {
-            offload(source.costly, call, admitted, recipient, deadlineNanos);
-            return;
-        } catch (RuntimeException e) {
-            recipient.refused(source.failed(e));
-            return;
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The other calls must still go on. This one is refused at its deadline.
+            var _ = source.metrics.failed(e);
+        } finally {
+            busy = false;
         }
-        source.costlyPace.answeredCheapCall();
-        remember(call, admitted, outcome.answer());
-        deliver(recipient, outcome.tip(), outcome.answer());
     }
 
-    private CallOutcome read(Call call, Admitted admitted) {
-        return pageCache.only(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
+    void forget(OpenCall call) {
+        open.remove(call);
     }
 
-    private static Admitted pinned(Admitted admitted) {
-        if (!admitted.snapshot().tryRetain()) {
-            throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
-        }
-        return admitted;
+    private OpenCall open(Call call, Admitted admitted, Recipient recipient, QueryReads reads) {
+        long deadlineNanos =
+                Math.min(call.deadline().cheapNanos(), call.deadline().arrivedNanos() + LONGEST_CHEAP_NANOS);
+        OpenCall opened = new OpenCall(this, call, admitted, recipient, reads, deadlineNanos);
+        open.add(opened);
+        scheduleSweep();
+        return opened;
     }
 
-    private void awaitTurn(Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
-        oldHistory.add(
-                call,
-                pinned(admitted),
-                recipient,
-                deadlineNanos,
-                counted -> tryOnLoop(call, admitted, counted, deadlineNanos, MOST_ARRIVALS));
-    }
-
-    /** Takes over a pin. */
-    private void retryAfter(
-            CompletableFuture<?> arrival,
-            Call call,
-            Admitted admitted,
-            Recipient recipient,
-            long deadlineNanos,
-            int arrivalsLeft) {
-        recipient.waitsElsewhere();
-        Future<?> timeout = loop.schedule(
-                () -> recipient.refused(Refusals.NO_HISTORY), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        var _ = arrival.whenComplete((_, failure) -> {
-            boolean taken = Loops.offer(loop, () -> {
-                try (admitted) {
-                    if (!timeout.cancel(false)) {
-                        return;
-                    }
-                    if (failure != null || !recipient.isWaiting()) {
-                        recipient.refused(Refusals.NO_HISTORY);
-                    } else {
-                        tryOnLoop(call, admitted, recipient, deadlineNanos, arrivalsLeft);
-                    }
-                }
-            });
-            if (!taken) {
-                admitted.close();
-            }
-        });
-    }
-
-    private static void deliver(Recipient recipient, @Nullable TipName tip, Answer borrowed) {
+    private static void lend(Recipient recipient, @Nullable TipName tip, Answer borrowed) {
         boolean large = borrowed.body().remaining() > Recipient.PIECE_BYTES;
         recipient.answered(tip, large ? borrowed.copy() : borrowed);
-    }
-
-    private void remember(Call call, Admitted admitted, Answer answer) {
-        if (isWorthCaching(call.route())) {
-            cache.offer(admitted, AnswerKey.of((Route.Query<?>) call.route()), answer);
-        }
     }
 
     /** Only history pages cost enough more to make than to copy. */
@@ -206,30 +170,8 @@ final class SnapshotAnswers {
         return route instanceof Route.Query<?> query && query.read() instanceof HistoryRead;
     }
 
-    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
-        boolean mayAsk = oldHistory.admits(call, recipient);
-        Runnable awaitTurn = mayAsk ? null : () -> awaitTurn(call, admitted, recipient, deadlineNanos);
-        OffloadedCall job = new OffloadedCall(
-                source,
-                loop,
-                call,
-                pinned(admitted),
-                mayAsk ? oldHistory.counted(call, recipient) : recipient,
-                deadlineNanos,
-                awaitTurn,
-                (ended, answer) -> {
-                    offloaded.remove(ended);
-                    if (answer != null) {
-                        remember(call, admitted, answer);
-                    }
-                });
-        offloaded.add(job);
-        job.runOn(workers);
-        scheduleSweep();
-    }
-
     private void scheduleSweep() {
-        if (!sweepScheduled && !offloaded.isEmpty()) {
+        if (!sweepScheduled && !open.isEmpty()) {
             sweepScheduled = true;
             loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -237,7 +179,7 @@ final class SnapshotAnswers {
 
     private void sweep() {
         long nowNanos = System.nanoTime();
-        List.copyOf(offloaded).forEach(job -> job.checkDeadlines(nowNanos));
+        List.copyOf(open).forEach(call -> call.checkDeadline(nowNanos));
         sweepScheduled = false;
         scheduleSweep();
     }

@@ -13,9 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.CallQueue;
-import tipfleet.serving.admission.HistoryLimit;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -49,7 +47,7 @@ public final class SnapshotBackend implements Backend {
         this.source = source;
         this.gate = source.gate;
         this.loop = loop;
-        this.answers = new SnapshotAnswers(source, loop, new HistoryLimit(Headroom::isFull, System.nanoTime()));
+        this.answers = new SnapshotAnswers(source, loop);
         // Here an early refusal would take its time from the answers.
         this.queue = new CallQueue<>(queueDelay.toNanos(), 0);
     }

@@ -38,16 +38,18 @@ public final class SnapshotSource {
     /** For batches of JSON-RPC calls. */
     final Workers readers;
 
-    /** For queries that wait for this disk. They wake for microseconds after each read, and must not wait for an import then. */
+    /**
+     * For queries that must open a file, or whose disk is slow or cannot fetch without a thread. They wake for microseconds after each
+     * read, and must not wait for an import then.
+     */
     public final Workers diskReaders = Workers.threads(16, ShortSlices.threads("disk"));
-
-    /** For whatever needs an owner or the archive. */
-    final Workers waiters = Workers.virtualThreads();
 
     /** Each may hold the largest answer. */
     final Workers costly = Workers.threads(2, LowPriority.threads("costly", COSTLY_NICE));
 
     final CostlyPace costlyPace;
+    final SuspendedCalls suspended;
+    final WaitMetrics waits;
     final AtomicInteger hungReads = new AtomicInteger();
 
     private final Duration queueDelay;
@@ -58,17 +60,32 @@ public final class SnapshotSource {
     /** @param queueDelay how long requests may keep queueing for the processor before the excess is refused */
     public SnapshotSource(TipGate gate, RpcHandler rpc, QueryMetrics metrics, Duration queueDelay, boolean serveLost) {
 
-        this(gate, rpc, metrics, queueDelay, serveLost, Runtime.getRuntime().availableProcessors());
+        this(
+                gate,
+                rpc,
+                metrics,
+                queueDelay,
+                serveLost,
+                Runtime.getRuntime().availableProcessors(),
+                SuspendedCalls.usualPlaces());
     }
 
     SnapshotSource(
-            TipGate gate, RpcHandler rpc, QueryMetrics metrics, Duration queueDelay, boolean serveLost, int cores) {
+            TipGate gate,
+            RpcHandler rpc,
+            QueryMetrics metrics,
+            Duration queueDelay,
+            boolean serveLost,
+            int cores,
+            int places) {
+        this.cores = cores;
+        suspended = new SuspendedCalls(places);
+        waits = new WaitMetrics(metrics);
 
         costlyPace = new CostlyPace(cores, System.nanoTime());
         importsFirst = new ImportsFirst(
                 () -> Math.min(cores, Headroom.obtainableCores()), backends.keySet(), System::nanoTime);
         readers = Workers.threads(Math.max(4, cores), LowPriority.threads("reader", READER_NICE));
-        this.cores = cores;
         this.gate = gate;
         this.rpc = rpc;
 

@@ -1,12 +1,10 @@
 package tipfleet.serving.query;
 
 import java.util.List;
-import java.util.function.Function;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.storage.blockfile.Prefetcher;
-import tipfleet.storage.search.SlowReads;
 import tipfleet.storage.store.Snapshot;
 
 /** Several accounts as of one block, in the order asked. */
@@ -32,10 +30,6 @@ public record AccountsRead(List<Address> addresses, BlockId asOf) implements Rea
     }
 
     private List<Account> accounts(ChainView chain, BlockHeader block) {
-        Function<Address, Account> read = address -> chain.account(address, block);
-        // Present balances are mostly on this disk. A query may wait only if it has met some that are not.
-        return block.equals(chain.tip()) && !SlowReads.areAllowed()
-                ? addresses.stream().map(read).toList()
-                : ChainView.overlapped(addresses, read);
+        return ChainView.overlapped(addresses, address -> chain.account(address, block));
     }
 }

@@ -1,11 +1,11 @@
 package tipfleet.serving.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +24,7 @@ import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.HistoryUnavailableException;
+import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
@@ -36,8 +37,6 @@ public final class ChainView {
     public static final int MAX_BLOCKS_SCANNED = 10_000;
     public static final int MAX_TRANSACTIONS_READ = 200_000;
     public static final long MAX_BYTES_READ = 128L << 20;
-
-    private static final int SMALL_READS_AT_ONCE = 128;
 
     /** A batch often asks about one block's transactions. Each use counts as a read, so limits are the same either way. */
     private record LastMember(Hash block, BlockMember member, int bytes) {}
@@ -322,11 +321,16 @@ public final class ChainView {
         if (items.size() == 1) {
             return Stream.ofNullable(read.apply(items.getFirst())).toList();
         }
-        return items.stream()
-                .gather(Gatherers.windowFixed(SMALL_READS_AT_ONCE))
-                .flatMap(some -> OverlappedReads.each(some, Integer.MAX_VALUE, read).stream())
-                .filter(Objects::nonNull)
-                .toList();
+        List<R> results = new ArrayList<>(items.size());
+        for (int from = 0; from < items.size(); from += NeedSource.MOST_NEEDS) {
+            List<T> some = items.subList(from, Math.min(items.size(), from + NeedSource.MOST_NEEDS));
+            for (R result : OverlappedReads.each(some, Integer.MAX_VALUE, read)) {
+                if (result != null) {
+                    results.add(result);
+                }
+            }
+        }
+        return results;
     }
 
     private Lookup<StoredTransaction> counted(@Nullable StoredTransaction found) {

@@ -16,7 +16,7 @@ import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.os.Units;
 import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tipfleet.storage.store.BlockStore;
 
 /** The routes on a replica's internal port. */
@@ -124,7 +124,7 @@ final class PeerApi {
         boolean complete = caughtUp && store.settledCount() >= needed && store.lowestSealedHeight() <= from;
         Settled entry;
         try {
-            entry = SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> store.settled(hash));
+            entry = QueryReads.waiting(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> store.settled(hash));
         } catch (HistoryUnavailableException e) {
             throw new ApiException(503, "history_unavailable", "this replica cannot say: " + e.getMessage());
         }

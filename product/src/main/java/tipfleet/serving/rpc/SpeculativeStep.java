@@ -2,11 +2,14 @@ package tipfleet.serving.rpc;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.ColdReadException;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.ReadLimitException;
+import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.OverlappedReads;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /**
  * One step of a request, such as a call of a batch or a block of a search, done ahead of its turn and with budgets of its
@@ -35,25 +38,43 @@ final class SpeculativeStep {
             BiConsumer<T, @Nullable SpeculativeStep> use) {
         for (int from = 0; from < steps.size(); from += OverlappedReads.AT_ONCE) {
             List<T> next = steps.subList(from, Math.min(steps.size(), from + OverlappedReads.AT_ONCE));
-            if (steps.size() == 1
-                    || !SlowReads.areAllowed()
-                    || !chain.hasRoomFor(chain.withFreshBudgets())
-                    || !results.hasRoom(2L * MOST_BYTES)) {
+            Function<T, @Nullable SpeculativeStep> speculate = step -> speculate(step, chain, write);
+            if (steps.size() == 1 || !chain.hasRoomFor(chain.withFreshBudgets()) || !results.hasRoom(2L * MOST_BYTES)) {
                 next.forEach(step -> use.accept(step, null));
-                continue;
-            }
-            List<@Nullable SpeculativeStep> speculations = OverlappedReads.each(next, MOST_BYTES, step -> {
-                SpeculativeStep speculation = new SpeculativeStep(chain);
-                try {
-                    write.accept(step, speculation);
-                    return speculation;
-                } catch (RpcException | ReadLimitException _) {
-                    return null;
+            } else if (QueryReads.mayWait()) {
+                List<@Nullable SpeculativeStep> speculations = OverlappedReads.each(next, MOST_BYTES, speculate);
+                for (int i = 0; i < next.size(); i++) {
+                    use.accept(next.get(i), speculations.get(i));
                 }
-            });
-            for (int i = 0; i < next.size(); i++) {
-                use.accept(next.get(i), speculations.get(i));
+            } else {
+                inTurn(next, speculate, use);
             }
+        }
+    }
+
+    /** A suspending query usually lacks nothing, so it speculates only when it must stop anyway, to note what the later steps lack. */
+    private static <T> void inTurn(
+            List<T> steps,
+            Function<T, @Nullable SpeculativeStep> speculate,
+            BiConsumer<T, @Nullable SpeculativeStep> use) {
+        for (int i = 0; i < steps.size(); i++) {
+            try {
+                use.accept(steps.get(i), null);
+            } catch (NotCoveredException | ColdReadException stop) {
+                var _ = OverlappedReads.each(steps.subList(i + 1, steps.size()), MOST_BYTES, speculate);
+                throw stop;
+            }
+        }
+    }
+
+    private static <T> @Nullable SpeculativeStep speculate(
+            T step, ChainView chain, BiConsumer<T, SpeculativeStep> write) {
+        SpeculativeStep speculation = new SpeculativeStep(chain);
+        try {
+            write.accept(step, speculation);
+            return speculation;
+        } catch (RpcException | ReadLimitException _) {
+            return null;
         }
     }
 

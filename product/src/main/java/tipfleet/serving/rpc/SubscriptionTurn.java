@@ -48,7 +48,6 @@ final class SubscriptionTurn {
     /** Null for {@code newHeads}. */
     private final @Nullable LogFilter filter;
 
-    private final TurnTime time = new TurnTime();
     private int blocks;
     private long readBytes;
 
@@ -139,7 +138,7 @@ final class SubscriptionTurn {
         return blocks >= MOST_BLOCKS
                 || json.length() >= USUAL_BYTES
                 || readBytes >= USUAL_READ_BYTES
-                || (blocks > 0 && time.isUp());
+                || (blocks > 0 && TurnTime.isUp());
     }
 
     private Reply end(BlockLocator reached) {

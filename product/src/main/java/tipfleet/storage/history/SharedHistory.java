@@ -3,6 +3,7 @@ package tipfleet.storage.history;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.ReadMeter;
@@ -16,9 +17,8 @@ import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
-import tipfleet.storage.search.PeerSearch;
-import tipfleet.storage.search.RemoteSearch;
-import tipfleet.storage.search.SingleFlight;
+import tipfleet.storage.search.HistorySearch;
+import tipfleet.storage.search.NeedSource;
 
 /** Searches a replica's sealed history: on its disk, at the owners, and in the archive. Any thread may use it. {@link HistoryJobs} keeps it. */
 public final class SharedHistory {
@@ -29,7 +29,7 @@ public final class SharedHistory {
     final HistoryPressure pressure;
     final HistoryTiming timing;
 
-    private final RemoteSearch remote;
+    private final HistorySearch searches;
     private volatile Duties duties = Duties.UNKNOWN;
 
     public SharedHistory(
@@ -37,7 +37,8 @@ public final class SharedHistory {
             ArchivedRuns archived,
             ArchivedCatalogs catalogs,
             Supplier<Catalog> adopted,
-            PeerSearch peers,
+            NeedSource own,
+            IntSupplier branch,
             HistoryPressure pressure,
             HistoryTiming timing) {
         this.local = local;
@@ -46,14 +47,7 @@ public final class SharedHistory {
         this.adopted = adopted;
         this.pressure = pressure;
         this.timing = timing;
-        remote = new RemoteSearch(
-                local,
-                archived,
-                catalogs,
-                timing,
-                new SingleFlight(peers),
-                () -> pressure.refillUrgent || pressure.isBehind(),
-                pressure::isOutgrown);
+        searches = new HistorySearch(local, archived, catalogs, timing, own, branch, pressure::isOutgrown);
     }
 
     public void assign(Duties assigned) {
@@ -64,15 +58,9 @@ public final class SharedHistory {
         return duties;
     }
 
-    /**
-     * The whole answer to a search of sealed heights. If it is not on this disk, this throws {@code NotCoveredException},
-     * or waits as {@code SlowReads} allows.
-     */
+    /** The whole answer to a search of sealed heights. What is not on this disk is a need of the present query. */
     public List<RunEntry> search(Search search, Shards shards) {
-        List<RunEntry> here = new ArrayList<>();
-        long next = local.search(search, shards, here);
-        List<RunEntry> found =
-                search.range().contains(next) ? remote.finish(search, new Findings(here, next), duties) : here;
+        List<RunEntry> found = searches.find(search, shards, duties);
         ReadMeter.charge((1L + found.size()) * ReadMeter.ENTRY_BYTES);
         return found;
     }
@@ -99,6 +87,6 @@ public final class SharedHistory {
     }
 
     boolean readArchiveLately() {
-        return remote.readArchiveLately();
+        return searches.readArchiveLately();
     }
 }

@@ -29,6 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.ColdReadException;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -51,6 +52,9 @@ public final class LocalRuns implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalRuns.class);
     private static final Pattern FILE_NAME = Pattern.compile("(.+)\\.([0-9]{1,8})");
     private static final Held[] NONE = {};
+
+    /** In how many runs the disk fetches a list's entries at once. */
+    private static final int COLD_RUNS = 3;
 
     /** Newest first, and of two that end together, the wider first. */
     private static final Comparator<Held> READ_ORDER = Comparator.comparingLong(
@@ -131,15 +135,32 @@ public final class LocalRuns implements AutoCloseable {
         ScanRange range = search.range();
         Held[] newestFirst = heldRuns(search.kind());
         long next = skip.applyAsLong(range.start());
+        ColdReadException cold = null;
+        int coldRuns = 0;
         for (int i = 0; i < newestFirst.length && range.contains(next); i++) {
             Held held = newestFirst[range.ascending() ? newestFirst.length - 1 - i : i];
             SortedRun run = held.run();
             LocalPart part = run.covers(next)
                     ? held.parts().get(run.partIndex(search.key().point()))
                     : null;
-            if (part != null && find(part, search, next, shards, found)) {
-                next = found.size() >= search.limit() ? -1 : skip.applyAsLong(range.beyond(run.first(), run.last()));
+            try {
+                if (part != null && find(part, search, next, shards, found)) {
+                    next = found.size() >= search.limit()
+                            ? -1
+                            : skip.applyAsLong(range.beyond(run.first(), run.last()));
+                }
+            } catch (ColdReadException e) {
+                // The disk is fetching that page, so it may as well fetch those that the search is likely to read next.
+                // A hashed run has no filter, and seldom has the key.
+                if (!e.isFetching() || !(run.format().isHashed() || (search.limit() > 1 && ++coldRuns < COLD_RUNS))) {
+                    throw e;
+                }
+                cold = e;
+                next = skip.applyAsLong(range.beyond(run.first(), run.last()));
             }
+        }
+        if (cold != null) {
+            throw cold;
         }
         return next;
     }
@@ -151,6 +172,19 @@ public final class LocalRuns implements AutoCloseable {
 
     public boolean has(Part part) {
         return all.containsKey(part);
+    }
+
+    public boolean hasWhole(SortedRun run) {
+        Held held = held(run);
+        return held != null && held.count().get() == run.partCount();
+    }
+
+    /** The lowest height of which some part of that kind is here. It is above every height if there is none. */
+    public long lowestHeight(Index kind) {
+        Held[] newestFirst = heldRuns(kind);
+        return newestFirst.length == 0
+                ? Long.MAX_VALUE
+                : newestFirst[newestFirst.length - 1].run().first();
     }
 
     public Collection<LocalPart> parts() {

@@ -1,83 +1,125 @@
 package tipfleet.storage.search;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.parts.RunWalk;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Head;
+import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
-/** One search of a catalog's runs. It reads in the archive those that this disk lacks. One thread owns it. */
-final class ArchiveWalk extends RunWalk<IOException> {
+/**
+ * One pass of a search over a catalog's runs. For those that this disk lacks it notes needs and stops, and the next pass finds their
+ * supplies. One thread owns it.
+ */
+final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
     /** Filters spare most of them any further read. */
     private static final int RUNS_AT_ONCE = 16;
+
+    /** A part that the search cannot do without was not read. */
+    static final class UnreadPartException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        final Supply.Failure failure;
+
+        UnreadPartException(Part part, Supply.Failure failure) {
+            super(part + " is " + failure, null, false, false);
+            this.failure = failure;
+        }
+    }
+
+    /** Where a walk finds runs. */
+    record Places(LocalRuns local, ArchivedRuns archived, NeedSource own) {}
 
     /** One run's share of a search. */
     private record Step(SortedRun run, Search search) {}
 
+    /** What this disk had of a step, and the supply for the rest. That is null if it has yet to arrive. */
+    private record Taken(
+            List<RunEntry> here,
+            Need.@Nullable InRun need,
+            @Nullable Supply supply) {}
+
     private final Search search;
     private final Catalog catalog;
-    private final LocalRuns local;
-    private final ArchivedRuns archived;
-    private final long deadlineNanos;
+    private final Need.@Nullable Sequel sequel;
+    private final Places places;
+    private final QueryReads reads;
 
-    ArchiveWalk(Search search, Catalog catalog, LocalRuns local, ArchivedRuns archived, long deadlineNanos) {
+    ArchiveWalk(Search search, Catalog catalog, Need.@Nullable Sequel sequel, Places places, QueryReads reads) {
         super(search, new ArrayList<>());
         this.search = search;
         this.catalog = catalog;
-        this.local = local;
-        this.archived = archived;
-        this.deadlineNanos = deadlineNanos;
+        this.sequel = sequel;
+        this.places = places;
+        this.reads = reads;
     }
 
     /** The findings are incomplete only if the catalog lacks some heights. */
-    Findings find() throws IOException {
+    Findings find() throws UnreadPartException {
         Index base = search.kind().base();
-        List<SizedRun> bases = base == null ? List.of() : catalog.runs(base);
-        return new Findings(
-                found, walk(bases.reversed().stream().map(SizedRun::run).toList()));
+        List<SortedRun> bases = base == null
+                ? List.of()
+                : catalog.runs(base).reversed().stream().map(SizedRun::run).toList();
+        try {
+            return new Findings(found, walk(bases));
+        } catch (NotCoveredException e) {
+            if (search.kind().isHashed()) {
+                bases.forEach(this::askAhead);
+            }
+            throw e;
+        }
+    }
+
+    /** A hash that is not on this disk is most often absent or old, so the bases are asked in the same round as the newer runs. */
+    private void askAhead(SortedRun base) {
+        ScanRange range = search.range().from(base.last());
+        if (base.covers(range.start())
+                && !places.local().has(base.partOf(search.key().point()))) {
+            var _ = ask(needOfHead(base, search.over(range)));
+        }
+    }
+
+    /** A rising search comes to the head's entries last, if at all, so they are not followed. */
+    private Need.InRun needOfHead(SortedRun base, Search rest) {
+        return new Need.InRun(rest, base, catalog.shards(), rest.range().ascending() ? null : sequel);
     }
 
     /** While a part of the base is being mended, a search of a few runs reads those. One of all history is refused. */
     @Override
-    protected @Nullable Head head(SortedRun base, Search rest) throws IOException {
-        Head here = local.head(base, rest, catalog.shards());
-        try {
-            return here != null
-                    ? here
-                    : archived.search(
-                            base.partOf(rest.key().point()),
-                            catalog.shards(),
-                            deadlineNanos,
-                            reader -> reader.findHead(rest));
-        } catch (DamagedFileException | ArchivedRuns.MissingPartException e) {
-            long runs = catalog.runs(rest.kind()).stream()
-                    .filter(each -> !rest.range()
-                            .within(each.run().first(), each.run().last())
-                            .isEmpty())
-                    .count();
-            if (runs > RUNS_AT_ONCE) {
-                throw e;
-            }
-            return null;
+    protected @Nullable Head head(SortedRun base, Search rest) throws UnreadPartException {
+        Head here = places.local().head(base, rest, catalog.shards());
+        if (here != null) {
+            return here;
         }
+        Need.InRun need = needOfHead(base, rest);
+        Supply supply = ask(need);
+        if (supply instanceof Supply.BaseHead found) {
+            return found.head();
+        }
+        UnreadPartException unread = unread(need, supply);
+        long runs = catalog.runs(rest.kind()).stream()
+                .filter(each -> !rest.range()
+                        .within(each.run().first(), each.run().last())
+                        .isEmpty())
+                .count();
+        if (runs > RUNS_AT_ONCE || unread.failure == Supply.Failure.UNAVAILABLE) {
+            throw unread;
+        }
+        return null;
     }
 
     @Override
-    protected long searchRuns(Search some, LongUnaryOperator skip) throws IOException {
+    protected long searchRuns(Search some, LongUnaryOperator skip) throws UnreadPartException {
         ScanRange range = some.range().withLimit(some.limit() - found.size());
         List<SizedRun> runs = catalog.runs(some.kind());
         List<Step> batch = new ArrayList<>();
@@ -85,7 +127,9 @@ final class ArchiveWalk extends RunWalk<IOException> {
         long next = skip.applyAsLong(range.start());
         for (SizedRun each : range.ascending() ? runs : runs.reversed()) {
             SortedRun run = each.run();
-            if (!range.contains(next) || !run.covers(next)) {
+            if (!range.contains(next)) {
+                break;
+            } else if (!run.covers(next)) {
                 continue;
             }
             batch.add(new Step(run, some.over(range.from(next).within(run.first(), run.last()))));
@@ -102,29 +146,62 @@ final class ArchiveWalk extends RunWalk<IOException> {
         return fillFrom(batch) ? -1 : next;
     }
 
-    /** Takes the steps, with those in the archive side by side, and returns whether the search has reached its limit. */
-    private boolean fillFrom(List<Step> steps) throws IOException {
-        List<CompletableFuture<List<RunEntry>>> results = new ArrayList<>();
+    /** Takes the steps, with those in the archive in one round, and returns whether the search has reached its limit. */
+    private boolean fillFrom(List<Step> steps) throws UnreadPartException {
+        List<Taken> taken = new ArrayList<>();
         int certain = found.size();
+        boolean firstNeed = true;
         for (int i = 0; i < steps.size() && certain < search.limit(); i++) {
             Step step = steps.get(i);
             List<RunEntry> entries = new ArrayList<>();
-            Findings here = new Findings(entries, local.search(step.search(), catalog.shards(), entries));
+            Findings here = new Findings(entries, places.local().search(step.search(), catalog.shards(), entries));
             certain += entries.size();
-            results.add(CompletableFuture.completedFuture(entries));
-            if (!here.complete(step.search())) {
-                results.add(Parallel.start(
-                        step.run().partOf(search.key().point()),
-                        part -> archived.find(part, catalog.shards(), here.rest(step.search()), deadlineNanos)));
+            if (here.complete(step.search())) {
+                taken.add(new Taken(entries, null, null));
+            } else {
+                // Any run may fill a page, so the later ones' headers and transactions might be read for nothing.
+                boolean followed = firstNeed || search.kind().isHashed();
+                var need = new Need.InRun(
+                        here.rest(step.search()), step.run(), catalog.shards(), followed ? sequel : null);
+                taken.add(new Taken(entries, need, ask(need)));
+                firstNeed = false;
             }
         }
-        for (var result : results) {
-            List<RunEntry> entries = Parallel.await(result);
-            found.addAll(entries.subList(0, Math.min(entries.size(), search.limit() - found.size())));
-            if (found.size() == search.limit()) {
+        for (Taken step : taken) {
+            if (add(step.here()) || (step.need() != null && add(entries(step.need(), step.supply())))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether the search has reached its limit. */
+    private boolean add(List<RunEntry> entries) {
+        found.addAll(entries.subList(0, Math.min(entries.size(), search.limit() - found.size())));
+        return found.size() == search.limit();
+    }
+
+    private List<RunEntry> entries(Need.InRun need, @Nullable Supply supply) throws UnreadPartException {
+        if (supply instanceof Supply.Entries met && met.findings().complete(need.search())) {
+            return met.findings().entries();
+        }
+        throw unread(need, supply);
+    }
+
+    private @Nullable Supply ask(Need.InRun need) {
+        return reads.ask(need, places.own(), places.archived().needsVouching(need.run()));
+    }
+
+    /** Stops the query if the supply has yet to arrive. A part that is missing or damaged is reported for mending. */
+    private UnreadPartException unread(Need.InRun need, @Nullable Supply supply) {
+        if (supply == null) {
+            throw new NotCoveredException();
+        }
+        Part part = need.run().partOf(search.key().point());
+        if (supply == Supply.Failure.MISSING || supply == Supply.Failure.SUSPECT) {
+            places.archived().suspect(part);
+            return new UnreadPartException(part, (Supply.Failure) supply);
+        }
+        return new UnreadPartException(part, Supply.Failure.UNAVAILABLE);
     }
 }

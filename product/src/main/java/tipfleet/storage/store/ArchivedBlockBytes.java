@@ -2,165 +2,169 @@ package tipfleet.storage.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.CurrentClient;
-import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.archive.ArchivedBlocks;
-import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.blockfile.ByteSource;
-import tipfleet.storage.parts.ArchiveTurns;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.search.HistoryUnavailableException;
+import tipfleet.storage.search.Need;
+import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
+import tipfleet.storage.search.Supplies.Held;
+import tipfleet.storage.search.Supply;
 
-/** A block's file at a history host or in the archive, for one query or a shared index. Each call there is slow, so it reads ahead: further as a scan goes on. */
-final class ArchivedBlockBytes implements ByteSource {
-    private static final int LEAST_READ_BYTES = 8 * 1024;
-    private static final int MOST_READ_AHEAD_BYTES = 1 << 20;
+/**
+ * Reads the block files that this disk lacks, as needs of the present query. Each round is slow, so it reads ahead: further as a scan
+ * goes on. Any thread may use it.
+ */
+final class ArchivedBlockBytes {
+    private static final int CACHED_RANGES = 1024;
+    private static final int READ_AHEAD_GROWTH = 4;
+    private static final int MOST_DISTRUSTED = 4096;
 
-    /** Bytes that were asked for when damage had been reported so many times. */
-    private record Span(long position, int length, CompletableFuture<byte[]> bytes, long damageReports) {
-        boolean has(long from, int count) {
-            return position <= from && from + count <= position + length && !bytes.isCompletedExceptionally();
+    /** A host needs a few seconds to fetch a file again, and a scrub may mend the archive's. */
+    private static final Duration REMEMBERED_FOR = Duration.ofMinutes(1);
+
+    private record Start(Hash digest, long position) {}
+
+    private final NeedSource own;
+    private final AtomicReference<@Nullable BlockInfo> suspect = new AtomicReference<>();
+
+    /** The shortest ranges that were read lately. */
+    private final Cache<Start, Held> recent = lately(CACHED_RANGES);
+
+    /** The digests of blocks whose bytes have failed their check. */
+    private final Cache<Hash, Boolean> distrusted = lately(MOST_DISTRUSTED);
+
+    /** @param own meets the needs of queries that have no other source */
+    ArchivedBlockBytes(NeedSource own) {
+        this.own = own;
+    }
+
+    /** Each of its reads is a {@link QueryReads#step}. */
+    ByteSource of(BlockInfo block) {
+        return (position, into) -> {
+            if (position < 0 || position + into.length > block.sizeBytes()) {
+                throw new DamagedFileException("the file ends before byte " + (position + into.length));
+            }
+            QueryReads reads = QueryReads.current();
+            if (reads == null) {
+                fillFromCache(block, position, into);
+            } else {
+                boolean _ = reads.step(() -> fill(block, position, into, reads));
+            }
+        };
+    }
+
+    /** Some of the block's bytes have failed their check. They must be read again, or a mended file would stay refused. */
+    void damaged(BlockInfo block) {
+        distrusted.put(block.digest(), true);
+        suspect.set(block);
+        recent.asMap().keySet().removeIf(start -> start.digest().equals(block.digest()));
+        QueryReads reads = QueryReads.current();
+        if (reads != null) {
+            reads.supplies().forget(block);
         }
     }
 
-    private final BlockInfo block;
-    private final Reads reads;
-    private volatile @Nullable Span last;
-
-    /** The archive's blocks for all queries, with the short ranges that were read lately. */
-    static final class Reads {
-        private static final int CACHED_RANGES = 1024;
-
-        private record Range(Hash block, long position, int length) {}
-
-        private final ArchivedBlocks archive;
-        private final HostedBlocks hosts;
-        private final LongAdder count;
-        private final ArchiveTurns turns;
-        private final AtomicReference<@Nullable BlockInfo> suspect = new AtomicReference<>();
-
-        private final AtomicLong damageReports = new AtomicLong();
-
-        /** Entries expire, since the archive may have given damaged bytes that a scrub then mends. */
-        private final Cache<Range, byte[]> recent = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumSize(CACHED_RANGES)
-                .expireAfterWrite(Duration.ofMinutes(1))
-                .build();
-
-        Reads(ArchivedBlocks archive, HostedBlocks hosts, LongAdder count, ArchiveTurns turns) {
-            this.hosts = hosts;
-            this.turns = turns;
-            this.archive = archive;
-            this.count = count;
-        }
-
-        ArchivedBlockBytes of(BlockInfo block) {
-            return new ArchivedBlockBytes(block, this);
-        }
-
-        void suspect(BlockInfo block) {
-            suspect.set(block);
-        }
-
-        /** Some of the block's bytes have failed their check. They must be read again, or a mended file would stay refused. */
-        void damaged(BlockInfo block) {
-            hosts.damaged(block);
-            suspect(block);
-            recent.asMap().keySet().removeIf(range -> range.block().equals(block.hash()));
-            damageReports.incrementAndGet();
-        }
-
-        @Nullable
-        BlockInfo takeSuspect() {
-            return suspect.getAndSet(null);
-        }
-
-        private CompletableFuture<byte[]> start(BlockInfo block, long position, int length) {
-            Range range = new Range(block.hash(), position, length);
-            byte[] cached = recent.getIfPresent(range);
-            if (cached != null) {
-                return CompletableFuture.completedFuture(cached);
-            }
-            long deadlineNanos = System.nanoTime() + SlowReads.timeLeft().toNanos();
-            InetAddress client = CurrentClient.get();
-            return hosts.read(block, position, length)
-                    .thenCompose(hosted -> hosted.isPresent()
-                            ? CompletableFuture.completedFuture(hosted.get())
-                            : Parallel.start(
-                                    range,
-                                    _ -> CurrentClient.callAs(
-                                            client,
-                                            () -> turns.read(
-                                                    deadlineNanos,
-                                                    timeout -> read(block, position, length, timeout)))));
-        }
-
-        /** Only for bytes that a reader is about to check. A read ahead that nobody uses could otherwise leave damage here. */
-        private void remember(BlockInfo block, long position, byte[] bytes) {
-            if (bytes.length <= LEAST_READ_BYTES) {
-                recent.asMap().putIfAbsent(new Range(block.hash(), position, bytes.length), bytes);
-            }
-        }
-
-        private byte[] read(BlockInfo block, long position, int length, Duration timeout) throws IOException {
-            count.increment();
-            byte[] bytes = new byte[length];
-            Deadline deadline = Deadline.after(timeout.dividedBy(2));
-            try {
-                archive.source(block, timeout).read(position, bytes);
-                return bytes;
-            } catch (IOException e) {
-                // A read that only ran out of time says that the archive is busy, and a check would add to that.
-                if (System.nanoTime() - deadline.nanos() < 0) {
-                    suspect(block);
-                }
-                throw e;
-            }
-        }
+    /** A block whose copy in the archive should be checked. */
+    @Nullable
+    BlockInfo takeSuspect() {
+        return suspect.getAndSet(null);
     }
 
-    private ArchivedBlockBytes(BlockInfo block, Reads reads) {
-        this.block = block;
-        this.reads = reads;
-    }
-
-    @Override
-    public void read(long position, byte[] into) throws IOException {
-        Span span = last;
-        if (span == null || !span.has(position, into.length) || span.damageReports() != reads.damageReports.get()) {
-            int ahead = span != null && span.has(position, 0) ? Math.min(MOST_READ_AHEAD_BYTES, 4 * span.length()) : 0;
-            span = fetch(position, Math.max(into.length, Math.max(LEAST_READ_BYTES, ahead)));
-            last = span;
-        }
-        if (!span.bytes().isDone() && !SlowReads.areAllowed()) {
-            // Queries share a block's index, so this may be another's read, and the caller an event loop.
+    private void fillFromCache(BlockInfo block, long position, byte[] into) {
+        Held span = recent.getIfPresent(new Start(block.digest(), position));
+        if (span == null || span.bytes().length() < into.length) {
             throw new NotCoveredException();
         }
-        try {
-            byte[] bytes = Parallel.await(span.bytes());
-            reads.remember(block, span.position(), bytes);
-            System.arraycopy(bytes, (int) (position - span.position()), into, 0, into.length);
-        } catch (IOException e) {
-            throw new HistoryUnavailableException(
-                    "cannot read block " + block + " in the archive: " + e.getMessage(), e);
+        copy(span, position, into, position);
+    }
+
+    /** Copies what the query has, and notes needs for the rest. */
+    private boolean fill(BlockInfo block, long position, byte[] into, QueryReads reads) {
+        boolean afterDamage = distrusted.getIfPresent(block.digest()) != null;
+        long end = position + into.length;
+        boolean lacks = false;
+        for (long from = position; from < end; ) {
+            List<Held> spans = reads.supplies().spansOf(block);
+            Held span = null;
+            int ahead = 0;
+            for (Held each : spans) {
+                if (afterDamage && each.need() == null) {
+                    // It may come from the same damaged copy.
+                    continue;
+                } else if (each.position() <= from && from < each.end() && (span == null || each.end() > span.end())) {
+                    span = each;
+                } else if (each.end() == from) {
+                    ahead = Math.max(ahead, READ_AHEAD_GROWTH * each.bytes().length());
+                }
+            }
+            span = span != null ? span : cached(block, from, reads);
+            if (span != null) {
+                remember(span);
+                from = copy(span, from, into, position);
+            } else {
+                long wanted = Math.max(end - from, Math.max(Need.SHORTEST_RANGE_BYTES, ahead));
+                int length = (int) Math.min(Math.min(wanted, Need.LONGEST_RANGE_BYTES), block.sizeBytes() - from);
+                ask(new Need.BlockRange(block, from, length, afterDamage), reads);
+                lacks = true;
+                from += length;
+            }
+        }
+        if (lacks) {
+            throw new NotCoveredException();
+        }
+        return true;
+    }
+
+    /** The query keeps what it finds, since the cache may have dropped it by the next run. */
+    private @Nullable Held cached(BlockInfo block, long position, QueryReads reads) {
+        Held span = recent.getIfPresent(new Start(block.digest(), position));
+        if (span != null) {
+            reads.supplies().add(span);
+        }
+        return span;
+    }
+
+    /** Only for bytes that a reader is about to check. A read ahead that nobody uses could otherwise leave damage here. */
+    private void remember(Held span) {
+        if (span.need() != null && span.bytes().length() <= Need.SHORTEST_RANGE_BYTES) {
+            recent.asMap().putIfAbsent(new Start(span.digest(), span.position()), span);
         }
     }
 
-    private Span fetch(long position, int wanted) {
-        int length = Math.clamp(block.sizeBytes() - position, 0, wanted);
-        long damageReports = reads.damageReports.get();
-        return new Span(position, length, reads.start(block, position, length), damageReports);
+    /** A supply that has arrived and left no span is a failure. */
+    private void ask(Need.BlockRange need, QueryReads reads) {
+        Supply supply = reads.ask(need, own, false);
+        if (supply == Supply.Failure.MISSING || supply == Supply.Failure.SUSPECT) {
+            suspect.set(need.block());
+        }
+        if (supply != null) {
+            String why = supply instanceof Supply.Failure failure ? failure.toString() : "cut short";
+            throw new HistoryUnavailableException("block " + need.block() + " in the archive is " + why, null);
+        }
+    }
+
+    /** Copies from that position on, into an array that begins at another, and returns the position after the last byte. */
+    private static long copy(Held span, long from, byte[] into, long start) {
+        Bytes bytes = span.bytes();
+        int count = (int) (Math.min(span.end(), start + into.length) - from);
+        System.arraycopy(bytes.array(), (int) (from - span.position()), into, (int) (from - start), count);
+        return from + count;
+    }
+
+    private static <K, V> Cache<K, V> lately(int most) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(most)
+                .expireAfterWrite(REMEMBERED_FOR)
+                .build();
     }
 }

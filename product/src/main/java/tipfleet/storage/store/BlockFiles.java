@@ -23,10 +23,10 @@ import tipfleet.runtime.os.PageCache;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
-import tipfleet.storage.parts.ArchiveTurns;
+import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.SegmentCutter;
 import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /** The block files on disk, the markers of those in the window, and which of them are damaged or offloaded. */
 final class BlockFiles implements AutoCloseable {
@@ -38,7 +38,7 @@ final class BlockFiles implements AutoCloseable {
     private final BlockBytes open;
     private final IndexArenas indexes;
     private final SealedFile sealed;
-    private final ArchivedBlockBytes.Reads archived;
+    private final ArchivedBlockBytes archived;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
 
@@ -54,7 +54,7 @@ final class BlockFiles implements AutoCloseable {
             StoreFolder folder,
             StoreSettings settings,
             SealedFile sealed,
-            ArchivedBlockBytes.Reads archived,
+            ArchivedBlockBytes archived,
             Runnable onDamage) {
         this.folder = folder;
         this.open = new BlockBytes(folder, settings);
@@ -64,7 +64,7 @@ final class BlockFiles implements AutoCloseable {
         this.onDamage = onDamage;
     }
 
-    /** Reads from this disk while it has a sound file, and else from the archive, as {@link SlowReads} allows. */
+    /** Reads from this disk while it has a sound file, and else from the archive, as a need of the present query. */
     BlockFile reader(BlockInfo block) {
         return isLocal(block) ? readerAnywhere(block) : archiveReader(block);
     }
@@ -74,9 +74,9 @@ final class BlockFiles implements AutoCloseable {
         return waiting(SCAN_TIME, () -> reading.from(reader(block)));
     }
 
-    static <T> T waiting(Duration longest, ArchiveTurns.Work<T> read) throws IOException {
+    static <T> T waiting(Duration longest, ArchivedRuns.Read<T> read) throws IOException {
         try {
-            return SlowReads.allow(System.nanoTime() + longest.toNanos(), () -> {
+            return QueryReads.waiting(System.nanoTime() + longest.toNanos(), () -> {
                 try {
                     return read.run();
                 } catch (IOException e) {

@@ -15,8 +15,6 @@ import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.BlockEntries;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
-import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.SlowReads;
 
 /** Finds a key's entries of any index in one block's file. Any thread may use it. */
 final class BlockSearches {
@@ -28,7 +26,7 @@ final class BlockSearches {
     private final BlockFiles files;
     private final WindowEvents events;
 
-    /** Making one reads a whole block, so it is left to the first query that needs it, on a thread that may wait. */
+    /** Making one reads a whole block, so it is left to the first query that needs it. That query is costly unless the block is small. */
     private final Cache<Source, BlockEntries> extracted = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHE_BYTES)
@@ -69,12 +67,9 @@ final class BlockSearches {
     private BlockEntries extracted(Source source) {
         BlockEntries entries = extracted.getIfPresent(source);
         if (entries == null) {
-            if (!SlowReads.areAllowed()) {
-                throw new NotCoveredException();
-            }
             ReadMeter.charge(source.block().sizeBytes());
             try {
-                entries = new BlockEntries(source.kind(), files.reader(source.block()), SlowReads::timeLeft);
+                entries = new BlockEntries(source.kind(), files.reader(source.block()), () -> ReadMeter.charge(0));
             } catch (IOException e) {
                 throw files.failed(source.block(), e);
             }

@@ -32,6 +32,7 @@ import tipfleet.storage.run.ReferenceCount;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.HistoryUnavailableException;
+import tipfleet.storage.search.QueryReads;
 
 /**
  * One chain of the window's blocks over sealed history. A read tries the blocks from the newest down, and then the runs.
@@ -372,7 +373,8 @@ final class ChainSnapshot implements Snapshot {
             throw new IllegalStateException("the snapshot of " + header + " is read without a pin");
         }
         return Math.max(
-                Math.min(finalHeight, sealed.catalog().topHeight()), past == null ? -1 : past.ownFirstHeight() - 1);
+                Math.min(finalHeight, QueryReads.sealedHeight(sealed.catalog().topHeight())),
+                past == null ? -1 : past.ownFirstHeight() - 1);
     }
 
     /** Whether this chain is final up to that height by now. A tip is pinned before the blocks that it makes final have settled. */

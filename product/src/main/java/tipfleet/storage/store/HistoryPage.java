@@ -84,10 +84,11 @@ final class HistoryPage {
         ReadMeter.charge(archived * ARCHIVED_ROW_BYTES);
         for (int from = 0; from < places.size(); from += OverlappedReads.AT_ONCE) {
             List<TransactionPlace> some = places.subList(from, Math.min(places.size(), from + OverlappedReads.AT_ONCE));
-            if (!PageCache.isOnlySource()) {
+            boolean onLoop = PageCache.isOnlySource();
+            if (!onLoop) {
                 some.replaceAll(place -> place.ahead(files));
             }
-            List<@Nullable StoredTransaction> small = archived > 0
+            List<@Nullable StoredTransaction> small = onLoop || archived > 0
                     ? OverlappedReads.each(some, USUAL_ROW_BYTES, place -> place.read(files))
                     : Collections.nCopies(some.size(), null);
             for (int i = 0; i < some.size(); i++) {

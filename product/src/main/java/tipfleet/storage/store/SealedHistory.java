@@ -3,7 +3,6 @@ package tipfleet.storage.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
@@ -22,23 +21,22 @@ import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.SettledRecord;
+import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
+import tipfleet.storage.search.QueryReads;
 
 /**
  * Turns the entries of runs into the ledger's values. Every read names the highest sealed height that counts for it, and
  * throws as {@link SharedHistory#search} does. Any thread may use it.
  */
 final class SealedHistory {
-    /** Each item of a page needs its block's header. A power of two. */
-    private static final int CACHED_RECORDS = 4096;
-
     private final SharedHistory history;
     private final SealedFile sealed;
     private final BlockFiles files;
     private final EvictedMembers members;
     private final IndexScans scans;
     private final SealedPages pages;
-    private final AtomicReferenceArray<@Nullable BlockInfo> byHeight = new AtomicReferenceArray<>(CACHED_RECORDS);
+    private final HeaderTable headers = new HeaderTable();
 
     SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files, EvictedMembers members) {
         this.members = members;
@@ -83,7 +81,7 @@ final class SealedHistory {
                 throw new IllegalStateException("the runs have no block at the sealed height " + height);
             }
             block = entry.block();
-            byHeight.set((int) (height & (CACHED_RECORDS - 1)), block);
+            headers.put(block, catalog().topHeight());
         }
         return block;
     }
@@ -96,15 +94,22 @@ final class SealedHistory {
                 heights.add(entry.height());
             }
         }
-        for (int from = 0; from + 1 < heights.size(); from += OverlappedReads.AT_ONCE) {
-            List<Long> some = heights.subList(from, Math.min(heights.size(), from + OverlappedReads.AT_ONCE));
+        for (int from = 0; from + 1 < heights.size(); from += NeedSource.MOST_NEEDS) {
+            List<Long> some = heights.subList(from, Math.min(heights.size(), from + NeedSource.MOST_NEEDS));
             var _ = OverlappedReads.each(some, Integer.MAX_VALUE, this::block);
         }
     }
 
     private @Nullable BlockInfo cachedBlock(long height) {
-        BlockInfo block = byHeight.get((int) (height & (CACHED_RECORDS - 1)));
-        return block != null && block.height() == height ? block : null;
+        BlockInfo block = headers.get(height);
+        QueryReads reads = block == null ? QueryReads.current() : null;
+        if (reads != null) {
+            block = reads.supplies().header(height);
+            if (block != null) {
+                headers.put(block, catalog().topHeight());
+            }
+        }
+        return block;
     }
 
     /** The entry of the final block at a height that is sealed. */

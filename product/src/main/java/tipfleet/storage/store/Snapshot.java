@@ -19,14 +19,14 @@ import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /**
  * The ledger as it stood after one block. Any thread may read it while it is pinned; results outlive the pin.
  *
  * <p>Every read throws {@link DamagedDataException} rather than return bytes that fail their checksum. One that
  * needs history which is not at hand throws {@link NotCoveredException}, even after it has visited some items. Inside
- * {@link SlowReads#allow} it waits instead, and throws {@link HistoryUnavailableException} if that is in vain. So null
+ * {@link QueryReads#waiting} it waits instead, and throws {@link HistoryUnavailableException} if that is in vain. So null
  * and a short page always mean that there is no more.
  */
 public interface Snapshot extends AutoCloseable {

@@ -10,9 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +22,7 @@ import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.DerivedParties;
 import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /**
  * The {@link BlockEvents} of the window's blocks. A search for a rare key needs them all, so a background task reads each block as it
@@ -37,6 +35,9 @@ final class WindowEvents {
 
     /** A query can read about so many full blocks of logs before it must refuse. */
     private static final int MOST_UNREAD = 2;
+
+    /** A query keeps the reading that it waits for, since the cache drops one that fails. */
+    private record Reading(BlockInfo block) {}
 
     private final BlockFiles files;
     private final Set<BlockInfo> tried = ConcurrentHashMap.newKeySet();
@@ -58,18 +59,20 @@ final class WindowEvents {
     }
 
     /**
-     * Waits as {@link SlowReads} allows. Every query wants a new tip at once, so they share one reading of it, which is charged to none.
+     * The query waits for events that are still to be read. Every query wants a new tip at once, so they share one reading of it, which is charged to none.
      * They do not wait for the task, whose priority is low.
      */
     BlockEvents of(BlockInfo block) {
-        CompletableFuture<BlockEvents> events = read.get(block, (_, _) -> Parallel.start(block, this::read));
+        CompletableFuture<BlockEvents> known = read.getIfPresent(block);
+        if (known != null && known.state() == Future.State.SUCCESS) {
+            return known.resultNow();
+        }
+        QueryReads reads = QueryReads.required();
         try {
-            return events.get(events.isDone() ? 0 : SlowReads.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException | TimeoutException e) {
+            return reads.resultOf(reads.kept(
+                    new Reading(block), () -> read.get(block, (_, _) -> Parallel.start(block, this::read))));
+        } catch (IOException e) {
             throw new HistoryUnavailableException("the events of block " + block + " were not read: " + e, e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new HistoryUnavailableException("the replica is stopping", e);
         }
     }
 

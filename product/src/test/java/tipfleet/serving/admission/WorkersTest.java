@@ -20,7 +20,7 @@ class WorkersTest {
 
     @Test
     void backlogRefusesWhileItIsFullAndHasRoomAgainAfterwards() {
-        Workers workers = Workers.virtualThreads();
+        Workers workers = Workers.threads(2, Thread.ofPlatform().daemon().factory());
         Semaphore work = new Semaphore(0);
 
         assertThat(workers.offer(HOG, HALF_THE_BACKLOG, work::acquireUninterruptibly))

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public final class ListSnapshot implements Snapshot {
     public volatile RuntimeException failure;
     public volatile Duration readTime = Duration.ZERO;
     public volatile Runnable duringRead = () -> {};
+    public volatile LongConsumer beforeHeader = _ -> {};
 
     private final List<Block> chain;
 
@@ -56,6 +58,7 @@ public final class ListSnapshot implements Snapshot {
 
     @Override
     public BlockHeader block(long height) {
+        beforeHeader.accept(height);
         return newestFirst()
                 .map(Block::header)
                 .filter(block -> block.height() == height)

@@ -12,11 +12,10 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -35,9 +34,8 @@ import tipfleet.serving.http.Standby;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 import tipfleet.serving.rpc.RpcFixture;
-import tipfleet.storage.search.HistoryUnavailableException;
-import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.HeldNeeds;
+import tipfleet.storage.search.Supply;
 import tipfleet.testing.KnownIssue;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
@@ -51,6 +49,7 @@ class OffloadTest {
     private final TestServer replica = new TestServer();
 
     private final Semaphore disk = new Semaphore(0);
+    private final HeldNeeds archive = new HeldNeeds();
 
     @AfterEach
     void freeReads() {
@@ -58,18 +57,15 @@ class OffloadTest {
     }
 
     @Test
-    void queriesThatNeedAnotherMachineWaitSideBySideAndOffTheLoop() throws IOException {
+    void queriesThatNeedAnotherMachineWaitSideBySideAndHoldUpNoOther() throws IOException {
         String expected = replica.get("/v1/blocks/8").body();
-        replica.snapshot.duringRead = () -> {
-            SlowReads.deadlineNanos();
-            disk.acquireUninterruptibly();
-        };
+        replica.snapshot.duringRead = () -> archive.readArchive(1);
         Wire wire = replica.connect().send(BLOCK.repeat(30));
         Wire caller = replica.connect().send(BALANCE_CALL);
-        eventually().until(() -> disk.getQueueLength() == 31);
+        eventually().until(() -> archive.rounds.size() == 31);
 
         assertThat(replica.get("/v1/tip").status()).isEqualTo(200);
-        freeReads();
+        archive.release();
 
         for (int i = 0; i < 30; i++) {
             assertThat(wire.read().body()).isEqualTo(expected);
@@ -110,23 +106,20 @@ class OffloadTest {
 
     @Test
     void historyThatCannotBeHadIsRefusedAndNeverAbsent() throws IOException {
-        replica.snapshot.duringRead = () -> {
-            SlowReads.deadlineNanos();
-            throw new HistoryUnavailableException("planted", null);
-        };
+        replica.snapshot.duringRead = () -> archive.readArchive(1);
+        archive.supply = _ -> Supply.Failure.UNAVAILABLE;
+        archive.release();
 
         assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
     }
 
     @Test
     void queryWhoseOwnersNeverAnswerIsRefusedOnceAndLateBytesChangeNothing() throws IOException {
-        CompletableFuture<Void> arrival = new CompletableFuture<>();
-        replica.snapshot.failure = new NotCoveredException(arrival);
+        replica.snapshot.duringRead = () -> archive.askOwners(1);
         Wire wire = replica.connect();
 
         assertThat(wire.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
-        replica.snapshot.failure = null;
-        arrival.complete(null);
+        archive.release();
 
         assertThat(wire.get("/v1/blocks/7").at("/data/height")).isEqualTo("7");
     }
@@ -215,9 +208,9 @@ class OffloadTest {
     void aCallIsGivenUpAtItsSendersDeadlineAndNotAtTheReplicasOwn(boolean costly) {
         replica.snapshot.duringRead = () -> {
             ReadMeter.charge(costly ? 300 << 10 : 1);
-            SlowReads.deadlineNanos();
             disk.acquireUninterruptibly();
         };
+        replica.snapshot.onDisk = true;
         long soonNanos = System.nanoTime() + Duration.ofMillis(100).toNanos();
         // Dated ahead, so that the replica's own limit for a cheap call is an hour off. For a costly one it is 10 s.
         long laterNanos = soonNanos + Duration.ofHours(1).toNanos();
@@ -232,19 +225,25 @@ class OffloadTest {
 
     @Test
     void aCostlyCallGivesEachWaitForHistoryASecondAndNotItsWholeTime() throws IOException {
-        List<Duration> allowed = new CopyOnWriteArrayList<>();
         replica.snapshot.duringRead = () -> {
             ReadMeter.charge(300 << 10);
-            // As a read does that waits in vain for one source, and then tries the next.
-            for (int source = 0; source < 2; source++) {
-                allowed.add(SlowReads.timeLeft());
-                LockSupport.parkNanos(allowed.getLast().plusMillis(10).toNanos());
-                ReadMeter.charge(1);
-            }
+            archive.readArchive(1);
         };
 
         assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
-        assertThat(allowed).singleElement().matches(time -> time.toMillis() < 1000);
+        assertThat(archive.rounds).singleElement().matches(round -> round.time().toMillis() < 1000);
+    }
+
+    @Test
+    void aCostlyCallsRoundsWithNoReadBetweenThemShareTheirTime() throws IOException {
+        HeldNeeds slow = HeldNeeds.after(Duration.ofMillis(500));
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(300 << 10);
+            LongStream.range(0, 4).forEach(slow::readArchive);
+        };
+
+        assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+        assertThat(slow.rounds).hasSizeLessThanOrEqualTo(2);
     }
 
     @Test
@@ -254,8 +253,7 @@ class OffloadTest {
                 ReadMeter.charge(300 << 10);
                 LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
             }
-            LockSupport.parkNanos(SlowReads.timeLeft().plusMillis(10).toNanos());
-            ReadMeter.charge(1);
+            archive.readArchive(1);
         };
         long startNanos = System.nanoTime();
 
@@ -267,11 +265,11 @@ class OffloadTest {
 
     @Test
     void aCallWhoseReadsOfHistoryOutlastItsTimeIsToldToAskForLessInNoBlocksName() throws IOException {
+        HeldNeeds slow = HeldNeeds.after(Duration.ofMillis(5));
         replica.snapshot.duringRead = () -> {
-            while (true) {
+            for (long read = 0; ; read++) {
                 ReadMeter.charge(16 << 10);
-                SlowReads.timeLeft();
-                LockSupport.parkNanos(1_000_000);
+                slow.readArchive(read);
             }
         };
         Wire page = replica.connect().send(Wire.request("GET", "/v1/logs?address=" + BOB));
@@ -293,11 +291,11 @@ class OffloadTest {
 
     @Test
     void aCostlyCallWhoseReadsOfHistoryGoOnIsAnswered() throws IOException {
+        HeldNeeds slow = HeldNeeds.after(Duration.ofMillis(100));
         replica.snapshot.duringRead = () -> {
             for (int read = 0; read < 15; read++) {
                 ReadMeter.charge(300 << 10);
-                SlowReads.timeLeft();
-                LockSupport.parkNanos(100_000_000);
+                slow.readArchive(read);
             }
         };
 

@@ -37,7 +37,7 @@ class SnapshotBackendTest {
     void aLoopGivesWayToALateImportInTheMiddleOfALongRound() throws Exception {
         EventLoopGroup loops = Transport.eventLoops("saturated", 1);
         var metrics = new QueryMetrics(new PrometheusRegistry());
-        var source = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1);
+        var source = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1, 2);
         SnapshotBackend backend = source.backendOf(loops.next());
         try {
             boolean slept =
@@ -54,7 +54,7 @@ class SnapshotBackendTest {
     void aCallThatHasWaitedAlreadyIsRefusedAtItsDeadlineThoughTheGateHasNotDecided() {
         EventLoopGroup loops = Transport.eventLoops("undecided", 1);
         var metrics = new QueryMetrics(new PrometheusRegistry());
-        SnapshotBackend backend = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1)
+        SnapshotBackend backend = new SnapshotSource(new Closed(), new JsonRpc(), metrics, Duration.ZERO, false, 1, 2)
                 .backendOf(loops.next());
         var deadline = CallDeadline.since(System.nanoTime() - CallDeadline.CHEAP_NANOS);
         Call call = Call.hasPassed(new BlockName(1, new Hash(1, 1, 1, 1)), InetAddress.getLoopbackAddress(), deadline);

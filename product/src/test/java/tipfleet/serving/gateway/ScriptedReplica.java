@@ -93,7 +93,8 @@ final class ScriptedReplica implements AutoCloseable {
                 name,
                 network,
                 (_, epoch, block, call, to) -> serve(epoch, block, call, to),
-                new DiskSearches(Findings::none, Workers.virtualThreads()),
+                new DiskSearches(
+                        Findings::none, Workers.threads(1, Thread.ofVirtual().factory())),
                 metrics);
         Upgrade noting = new Upgrade() {
             @Override

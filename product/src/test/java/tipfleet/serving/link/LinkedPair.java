@@ -89,7 +89,9 @@ final class LinkedPair implements AutoCloseable, Meeter {
 
     LinkedPair(Network gateway, Network replica) {
         var metrics = new QueryMetrics(new PrometheusRegistry());
-        var searches = new DiskSearches(search -> disk.apply(search), Workers.virtualThreads());
+        var searches = new DiskSearches(
+                search -> disk.apply(search),
+                Workers.threads(1, Thread.ofVirtual().factory()));
         var upgrade = new LinkUpgrade("replica", replica, (_, _, _, _, to) -> arrived.add(to), searches, metrics);
         Upgrade noting = new Upgrade() {
             @Override

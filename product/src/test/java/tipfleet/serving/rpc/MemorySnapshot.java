@@ -2,6 +2,7 @@ package tipfleet.serving.rpc;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Account;
@@ -19,7 +20,7 @@ import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
 /** One chain of blocks, searched from end to end. Their {@code ethereum} members are in stored form. */
-record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRead) implements Snapshot {
+record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer beforeRead) implements Snapshot {
     @Override
     public long firstHeight() {
         return chain.getFirst().height();
@@ -42,7 +43,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRea
 
     @Override
     public Bytes ethereum(BlockHeader block) {
-        beforeRead.run();
+        beforeRead.accept(block.height());
         return whole(block).ethereum();
     }
 
@@ -70,7 +71,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRea
 
     @Override
     public Account account(Address address, long height) {
-        beforeRead.run();
+        beforeRead.accept(height);
         return chain.reversed().stream()
                 .filter(block -> block.height() <= height)
                 .flatMap(block -> block.accounts().stream())

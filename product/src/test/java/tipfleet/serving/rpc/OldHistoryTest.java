@@ -6,17 +6,20 @@ import static tipfleet.serving.rpc.RpcFixture.ALICE;
 import static tipfleet.serving.rpc.RpcFixture.payment;
 import static tipfleet.serving.rpc.RpcFixture.request;
 
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BrokenBarrierException;
-import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.storage.search.HeldNeeds;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.NotCoveredException;
 import tipfleet.storage.search.OverlappedReads;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
+import tipfleet.storage.search.Supply;
+import tipfleet.storage.search.Suspensions;
 
 /** Requests whose reads must each wait for another machine. */
 class OldHistoryTest {
@@ -28,6 +31,7 @@ class OldHistoryTest {
             .toString();
 
     private final RpcFixture rpc = new RpcFixture();
+    private final HeldNeeds archive = HeldNeeds.after(Duration.ZERO);
 
     OldHistoryTest() {
         for (int i = 0; i < BLOCKS; i++) {
@@ -35,30 +39,24 @@ class OldHistoryTest {
         }
     }
 
-    @Test
-    void theBlocksOfASearchAndTheCallsOfABatchWaitTogetherAndGiveTheSameBytes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theBlocksOfASearchAndTheCallsOfABatchWaitTogetherAndGiveTheSameBytes(boolean onThread) {
         byte[] logs = rpc.post(SEARCH).body();
         byte[] balances = rpc.post(BALANCES).body();
-        CyclicBarrier together = new CyclicBarrier(OverlappedReads.AT_ONCE);
-        rpc.beforeRead = () -> {
-            try {
-                together.await(SlowReads.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
-            } catch (InterruptedException | BrokenBarrierException | TimeoutException e) {
-                throw new IllegalStateException("the reads came one at a time", e);
-            }
-        };
+        rpc.beforeRead = archive::readArchive;
 
-        assertThat(waiting(SEARCH)).isEqualTo(logs);
-        assertThat(waiting(BALANCES)).isEqualTo(balances);
+        assertThat(onThread ? waiting(SEARCH) : suspending(SEARCH)).isEqualTo(logs);
+        assertThat(onThread ? waiting(BALANCES) : suspending(BALANCES)).isEqualTo(balances);
+
+        assertThat(archive.rounds).hasSize(4).allMatch(round -> round.needs().size() == OverlappedReads.AT_ONCE);
         assertThat(RpcFixture.JSON.readTree(logs).get("result")).hasSize(2 * (BLOCKS * 2 / 3));
     }
 
     @Test
     void historyThatCannotBeHadIsNeverAShortResult() {
-        rpc.beforeRead = () -> {
-            SlowReads.deadlineNanos();
-            throw new HistoryUnavailableException("the archive is away", null);
-        };
+        rpc.beforeRead = archive::readArchive;
+        archive.supply = _ -> Supply.Failure.UNAVAILABLE;
 
         for (String request : List.of(SEARCH, BALANCES)) {
             assertThatThrownBy(() -> rpc.post(request)).isInstanceOf(NotCoveredException.class);
@@ -66,8 +64,12 @@ class OldHistoryTest {
         }
     }
 
+    private byte[] suspending(String request) {
+        return Suspensions.run(null, () -> rpc.post(request)).result().body();
+    }
+
     private byte[] waiting(String request) {
-        return SlowReads.allow(System.nanoTime() + TimeUnit.SECONDS.toNanos(30), () -> rpc.post(request))
+        return QueryReads.waiting(System.nanoTime() + TimeUnit.SECONDS.toNanos(30), () -> rpc.post(request))
                 .body();
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Account;
@@ -39,8 +40,8 @@ public final class RpcFixture {
     /** How many transactions the requests so far have read. */
     final AtomicInteger reads = new AtomicInteger();
 
-    /** Runs before each read of a block's member or of an account. */
-    Runnable beforeRead = () -> {};
+    /** Runs before each read of a block's member or of an account, with its height. */
+    LongConsumer beforeRead = _ -> {};
 
     RpcFixture() {
         this(FIRST);

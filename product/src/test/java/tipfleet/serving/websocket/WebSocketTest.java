@@ -44,7 +44,7 @@ import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.serving.rpc.SubscriptionCall;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tools.jackson.databind.JsonNode;
 
 class WebSocketTest {
@@ -309,7 +309,7 @@ class WebSocketTest {
         try (TipGate.Admitted at = replica.gate.pin()) {
             for (boolean behind = true; behind; turns++) {
                 String from = position;
-                byte[] body = SlowReads.allow(
+                byte[] body = QueryReads.waiting(
                         Long.MAX_VALUE,
                         () -> new JsonRpc()
                                 .answer(

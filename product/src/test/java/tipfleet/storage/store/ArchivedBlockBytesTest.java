@@ -5,71 +5,96 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.A9;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.runtime.os.Parallel;
-import tipfleet.storage.archive.ArchivedBlocks;
-import tipfleet.storage.archive.Archives;
-import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.parts.ArchiveTurns;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.search.HeldNeeds;
+import tipfleet.storage.search.HistoryUnavailableException;
+import tipfleet.storage.search.Need;
 import tipfleet.storage.search.NotCoveredException;
-import tipfleet.storage.search.PeerSearch;
+import tipfleet.storage.search.Supply;
 
 class ArchivedBlockBytesTest {
-    @Test
-    void aThreadThatMayNotWaitDoesNotWaitForAnothersRead() {
-        CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<Optional<byte[]>>()
-                .completeOnTimeout(Optional.of(new byte[100]), 20, TimeUnit.SECONDS);
-        CompletableFuture<Boolean> asked = new CompletableFuture<>();
-        ObjectStore hung = (ObjectStore)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> {
-                    asked.complete(true);
-                    return reply.get();
-                });
-        ArchivedBlockBytes shared = new ArchivedBlockBytes.Reads(
-                        new ArchivedBlocks(hung),
-                        new HostedBlocks(PeerSearch.NONE),
-                        new LongAdder(),
-                        new ArchiveTurns(() -> false))
-                .of(new BlockInfo(A9.header(), 100, A9.hash()));
-        var _ = Parallel.start(
-                new byte[8],
-                into -> BlockFiles.waiting(Duration.ofMinutes(1), () -> {
-                    shared.read(0, into);
-                    return into;
-                }));
-        asked.join();
+    private final byte[] file = new byte[20 << 20];
+    private final BlockInfo block = new BlockInfo(A9.header(), file.length, A9.hash());
+    private final HeldNeeds archive = HeldNeeds.after(Duration.ZERO);
+    private final ArchivedBlockBytes blocks = new ArchivedBlockBytes(archive);
+    private final ByteSource shared = blocks.of(block);
 
-        assertThatThrownBy(() -> shared.read(0, new byte[8])).isInstanceOf(NotCoveredException.class);
-        reply.complete(Optional.of(new byte[100]));
+    ArchivedBlockBytesTest() {
+        new Random(1).nextBytes(file);
+        archive.supply = need -> {
+            var range = (Need.BlockRange) need;
+            int from = (int) range.position();
+            return new Supply.Content(Bytes.wrap(Arrays.copyOfRange(file, from, from + range.length())));
+        };
     }
 
     @Test
-    void aSharedIndexReadsItsBytesAgainOnceTheyHaveFailedTheirCheck() throws IOException {
-        FakeObjectStore bucket = new FakeObjectStore();
-        ArchivedBlocks archive = new ArchivedBlocks(bucket);
-        BlockInfo block = new BlockInfo(A9.header(), 1, A9.hash());
-        var reads = new ArchivedBlockBytes.Reads(
-                archive, new HostedBlocks(PeerSearch.NONE), new LongAdder(), new ArchiveTurns(() -> false));
-        ArchivedBlockBytes shared = reads.of(block);
+    void aThreadThatMayNotWaitAsksForNothing() {
+        assertThatThrownBy(() -> shared.read(0, new byte[8])).isInstanceOf(NotCoveredException.class);
+        assertThat(archive.rounds).isEmpty();
+    }
 
-        for (byte[] content : List.of(new byte[] {1}, new byte[] {2})) {
-            bucket.put(archive.key(block), content, Archives.TIMEOUT);
-            assertThat(BlockFiles.waiting(Duration.ofMinutes(1), () -> {
-                        byte[] read = new byte[1];
-                        shared.read(0, read);
-                        return read;
-                    }))
-                    .isEqualTo(content);
-            reads.damaged(block);
+    @Test
+    void bytesThatHaveFailedTheirCheckAreReadAgainAndTheSourceIsTold() throws IOException {
+        assertThat(read(0, 1)).containsExactly(file[0]);
+        file[0]++;
+
+        blocks.damaged(block);
+
+        assertThat(read(0, 1)).containsExactly(file[0]);
+        assertThat(archive.rounds)
+                .map(round -> ((Need.BlockRange) round.needs().getFirst()).afterDamage())
+                .containsExactly(false, true);
+        assertThat(blocks.takeSuspect()).isEqualTo(block);
+    }
+
+    @Test
+    void aLongReadIsMadeOfBoundedNeedsInFewRounds() throws IOException {
+        assertThat(Arrays.equals(read(5, file.length - 5), Arrays.copyOfRange(file, 5, file.length)))
+                .isTrue();
+        assertThat(archive.rounds)
+                .hasSize(3)
+                .flatMap(HeldNeeds.Asked::needs)
+                .allMatch(need -> ((Need.BlockRange) need).length() <= Need.LONGEST_RANGE_BYTES);
+    }
+
+    @Test
+    void aScanReadsFurtherAheadAsItGoesOn() throws IOException {
+        byte[] all = BlockFiles.waiting(Duration.ofMinutes(1), () -> {
+            byte[] read = new byte[file.length];
+            byte[] piece = new byte[5 << 10];
+            for (int at = 0; at < file.length; at += piece.length) {
+                shared.read(at, piece);
+                System.arraycopy(piece, 0, read, at, piece.length);
+            }
+            return read;
+        });
+
+        assertThat(Arrays.equals(all, file)).isTrue();
+        assertThat(archive.rounds).hasSizeLessThan(25);
+    }
+
+    @Test
+    void aSupplyThatIsShortOrMissingIsNeverTakenForBytes() {
+        for (Supply supply : List.of(new Supply.Content(Bytes.wrap(new byte[8])), Supply.Failure.MISSING)) {
+            archive.supply = _ -> supply;
+            assertThatThrownBy(() -> read(0, 8)).hasCauseInstanceOf(HistoryUnavailableException.class);
         }
+        assertThat(blocks.takeSuspect()).isEqualTo(block);
+    }
+
+    private byte[] read(int position, int length) throws IOException {
+        return BlockFiles.waiting(Duration.ofMinutes(1), () -> {
+            byte[] read = new byte[length];
+            shared.read(position, read);
+            return read;
+        });
     }
 }

@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -26,9 +25,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
-import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.Key;
@@ -38,10 +35,9 @@ import tipfleet.storage.disk.DiskFullException;
 import tipfleet.storage.disk.Eviction;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
-import tipfleet.storage.search.PeerSearch;
+import tipfleet.storage.search.HeldNeeds;
 
 class BlockStoreTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
@@ -277,11 +273,7 @@ class BlockStoreTest {
                 folder,
                 settings,
                 new SealedFile(folder.sealed(), Indexes.STANDARD),
-                new ArchivedBlockBytes.Reads(
-                        new ArchivedBlocks(new FakeObjectStore()),
-                        new HostedBlocks(PeerSearch.NONE),
-                        new LongAdder(),
-                        new ArchiveTurns(() -> false)),
+                new ArchivedBlockBytes(new HeldNeeds()),
                 () -> {});
     }
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,7 @@ import tipfleet.serving.api.ListSnapshot;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.query.ChainView;
 import tipfleet.storage.run.RunPolicy;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.HeldNeeds;
 import tools.jackson.databind.JsonNode;
 
 /** No list reads more than its call is charged for, and none waits for the archive once for each row. */
@@ -98,11 +98,8 @@ class BoundedReadsTest {
     void aStreamReadsOldHeadersSideBySide() {
         ListSnapshot snapshot = new ListSnapshot(List.of(Sample.longChain(1, 20)));
         assertThat(snapshot.tryRetain()).isTrue();
-        Set<Thread> readers = ConcurrentHashMap.newKeySet();
-        snapshot.duringRead = () -> {
-            SlowReads.deadlineNanos();
-            readers.add(Thread.currentThread());
-        };
+        HeldNeeds archive = HeldNeeds.after(Duration.ZERO);
+        snapshot.beforeHeader = archive::readArchive;
 
         Stores.waiting(() -> assertThat(
                                 new ChainView(snapshot, Finality.NONE, 0, FeatureLevel.SUPPORTED).headersAbove(8, 128))
@@ -111,7 +108,9 @@ class BoundedReadsTest {
                         .hasSize(20))
                 .run();
 
-        assertThat(readers).hasSize(20);
+        assertThat(archive.rounds)
+                .singleElement()
+                .matches(round -> round.needs().size() == 20);
     }
 
     /** Looks at each block's nth read. A read that has no other beside it is a round trip of its own. */

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +26,7 @@ import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tipfleet.testing.KnownIssue;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
@@ -146,13 +146,13 @@ class CountsTest {
         fleet.grow(12);
 
         AtomicInteger waits = new AtomicInteger();
-        LongSupplier deadlineNanos = () -> {
+        QueryReads.Waiter counting = round -> {
             waits.incrementAndGet();
-            return System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+            return round.await(null, InetAddress.getLoopbackAddress(), System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
         };
 
         try (Snapshot snapshot = pinTip()) {
-            SlowReads.allow(deadlineNanos, () -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED));
+            new QueryReads().waiting(counting, () -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED));
         }
 
         assertThat(waits).hasValueLessThanOrEqualTo(2);

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,9 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.shard.HistoryHosts;
 import tipfleet.storage.duty.Duties;
+import tipfleet.storage.needs.NeedMeeter;
+import tipfleet.storage.parts.ArchiveTurns;
+import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.search.HistoryUnavailableException;
 
 /** Seven replicas that have only headers left, and three that are large enough to be hosts. */
@@ -93,16 +98,29 @@ class HostedHistoryTest {
         BlockInfo old = fleet.log.getFirst().block();
         BlockStore host = fleet.stores.get(hostsOfBlocks().getFirst());
         Files.write(host.path(old.hash()), new byte[(int) old.sizeBytes()]);
-        HostedBlocks reader = new HostedBlocks((_, search) -> CompletableFuture.completedFuture(host.search(search)));
-        reader.assign(new Duties(ASKED, fleet.owners(), fleet.owners().replicas()));
-        assertThat(reader.read(old, 0, 1).join()).isPresent();
+        Duties duties = new Duties(ASKED, fleet.owners(), fleet.owners().replicas());
+        var reader = new ArchivedBlockBytes(NeedMeeter.ofReplica(
+                (_, search) -> CompletableFuture.completedFuture(host.search(search)),
+                () -> duties,
+                new ArchivedRuns(fleet.archive, new LongAdder(), new ArchiveTurns(() -> false)),
+                fleet.archive,
+                new LongAdder()));
+        assertThat(firstBytes(reader, old)).containsOnly(0);
 
         reader.damaged(old);
         reader.damaged(old);
+
+        assertThat(firstBytes(reader, old)).isNotEqualTo(new byte[8]);
         host.scrub();
-
-        assertThat(reader.read(old, 0, 1).join()).isEmpty();
         assertThat(host.inventory().damaged()).containsExactly(old);
+    }
+
+    private static byte[] firstBytes(ArchivedBlockBytes reader, BlockInfo block) throws IOException {
+        return BlockFiles.waiting(Duration.ofMinutes(1), () -> {
+            byte[] read = new byte[8];
+            reader.of(block).read(0, read);
+            return read;
+        });
     }
 
     private List<String> hostsOfBlocks() {

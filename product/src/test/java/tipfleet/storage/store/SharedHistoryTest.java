@@ -375,7 +375,7 @@ class SharedHistoryTest {
             Stores.waiting(() -> fleet.chain.forEach(block -> snapshot.block(block.height())))
                     .run();
             long before = fleet.bucket.reads();
-            snapshot.prefetchEthereum(0, Long.MAX_VALUE);
+            Stores.waiting(() -> snapshot.prefetchEthereum(0, Long.MAX_VALUE)).run();
             Stores.waiting(() -> fleet.chain.forEach(block ->
                             assertThat(snapshot.ethereum(block.header())).isEqualTo(block.ethereum())))
                     .run();

@@ -22,7 +22,7 @@ import tipfleet.serving.api.Bodies;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;
 import tipfleet.serving.rpc.RpcFixture;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 import tools.jackson.databind.JsonNode;
 
 /** Answers the API's queries from one store of a fleet, at the end of its chain. */
@@ -38,7 +38,8 @@ final class StoreQueries {
     static JsonNode read(StoreFleet fleet, String id, Function<TipGate.Admitted, ByteBuffer> reader) {
         try (Snapshot snapshot = fleet.stores.get(id).pin(fleet.chain.getLast().hash(), fleet.past)) {
             var at = new TipGate.Admitted(new Tip(1, null, 0, Finality.NONE), snapshot);
-            ByteBuffer body = SlowReads.allow(System.nanoTime() + TimeUnit.MINUTES.toNanos(5), () -> reader.apply(at));
+            ByteBuffer body =
+                    QueryReads.waiting(System.nanoTime() + TimeUnit.MINUTES.toNanos(5), () -> reader.apply(at));
             return RpcFixture.JSON.readTree(StandardCharsets.UTF_8.decode(body).toString());
         }
     }

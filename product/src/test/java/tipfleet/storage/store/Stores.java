@@ -28,7 +28,7 @@ import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.PeerSearch;
-import tipfleet.storage.search.SlowReads;
+import tipfleet.storage.search.QueryReads;
 
 /** What a replica does to its store, and what a bad disk does. */
 public final class Stores {
@@ -90,7 +90,7 @@ public final class Stores {
 
     /** The check, allowed to wait for owners and the archive. */
     static Runnable waiting(Runnable check) {
-        return () -> SlowReads.allow(System.nanoTime() + Archives.TIMEOUT.toNanos(), () -> {
+        return () -> QueryReads.waiting(System.nanoTime() + Archives.TIMEOUT.toNanos(), () -> {
             check.run();
             return true;
         });

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +21,6 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.FleetStanding;
@@ -37,9 +37,10 @@ import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.Segment;
 
-class RemoteSearchTest {
+class HistorySearchTest {
     private static final List<String> IDS = List.of("a", "b");
     private static final Duties DUTIES = new Duties("a", Owners.of(IDS), IDS);
+    private static final int BRANCH = 7;
     private static final Hash HASH = new Hash(1, 2, 3, 4);
     private static final Shards SHARDS = new Shards(1);
     private static final Segment SEGMENT = new Segment(
@@ -48,47 +49,51 @@ class RemoteSearchTest {
             Catalog.EMPTY.with(SEGMENT, SHARDS, RunPolicy.DEFAULT.cut(SEGMENT, SHARDS, true, true));
 
     @ParameterizedTest
-    @CsvSource({"false,32", "true,16"})
-    void aSaturatedArchiveGetsFewSearchesAndFewerWhileTheirPartsAreDownloaded(
-            boolean repairing, long admitted, @TempDir Path folder) throws IOException {
-        FakeObjectStore bucket = new FakeObjectStore();
-        bucket.setDelay(Duration.ofSeconds(3));
-        LongAdder reads = new LongAdder();
-        RemoteSearch remote = new RemoteSearch(
-                new LocalRuns(folder, 8, Indexes.STANDARD),
-                new ArchivedRuns(bucket, reads, new ArchiveTurns(() -> false)),
-                catalogs(),
-                HistoryTiming.DEFAULT,
-                PeerSearch.NONE,
-                () -> repairing,
-                () -> false);
-
-        Parallel.map(LongStream.range(0, 50).boxed().toList(), 50, key -> searchInVain(remote, key));
-
-        assertThat(reads.sum()).isEqualTo(admitted);
-    }
-
-    @ParameterizedTest
     @CsvSource({"false,100,100", "true,1,20"})
     void peersAreSeldomAskedForWhatTheWholeFleetHasEvicted(
             boolean outgrown, long least, long most, @TempDir Path folder) throws IOException {
-        LongAdder asked = new LongAdder();
-        PeerSearch peers = (owners, search) -> {
-            asked.increment();
-            return PeerSearch.NONE.ask(owners, search);
-        };
-        RemoteSearch remote = new RemoteSearch(
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = need -> need instanceof Need.AtOwners asked
+                ? new Supply.Entries(Findings.none(asked.search()), Supply.Extras.NONE)
+                : Supply.Failure.UNAVAILABLE;
+        HistorySearch remote = search(folder, source, outgrown);
+
+        LongStream.range(0, 100).forEach(key -> searchInVain(remote, key));
+
+        assertThat(source.rounds.stream()
+                        .filter(round -> round.needs().getFirst() instanceof Need.AtOwners)
+                        .count())
+                .isBetween(least, most);
+    }
+
+    @Test
+    void findingsThatAreIncompleteNeverProveAbsenceAndOwnersAreAskedOnTheReplicasBranch(@TempDir Path folder)
+            throws IOException {
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = _ -> new Supply.Entries(new Findings(List.of(), 0), Supply.Extras.NONE);
+
+        searchInVain(search(folder, source, false), 1);
+
+        assertThat(source.rounds)
+                .flatMap(HeldNeeds.Asked::needs)
+                .satisfiesExactly(
+                        first -> assertThat(((Need.AtOwners) first).search().branch())
+                                .isEqualTo(BRANCH),
+                        second -> assertThat(((Need.InRun) second).run())
+                                .isEqualTo(CATALOG.runs(Indexes.BALANCES)
+                                        .getFirst()
+                                        .run()));
+    }
+
+    private static HistorySearch search(Path folder, NeedSource source, boolean outgrown) throws IOException {
+        return new HistorySearch(
                 new LocalRuns(folder, 8, Indexes.STANDARD),
                 new ArchivedRuns(new FakeObjectStore(), new LongAdder(), new ArchiveTurns(() -> false)),
                 catalogs(),
                 HistoryTiming.DEFAULT,
-                peers,
-                () -> false,
+                source,
+                () -> BRANCH,
                 () -> outgrown);
-
-        LongStream.range(0, 100).forEach(key -> searchInVain(remote, key));
-
-        assertThat(asked.sum()).isBetween(least, most);
     }
 
     private static ArchivedCatalogs catalogs() {
@@ -97,7 +102,7 @@ class RemoteSearchTest {
                 archive, new FleetStanding(archive, _ -> LogWitness.Testimony.CANNOT_SAY), CATALOG, Indexes.STANDARD);
     }
 
-    private static long searchInVain(RemoteSearch remote, long key) {
+    private static void searchInVain(HistorySearch remote, long key) {
         Search search = new Search(
                 Indexes.BALANCES,
                 new RunKey(key, Bytes.wrap(new Address(0, key, 0).toBytes())),
@@ -105,10 +110,8 @@ class RemoteSearchTest {
                 Search.WHOLE_BLOCK,
                 0,
                 1);
-        assertThatThrownBy(() -> SlowReads.allow(
-                        System.nanoTime() + Duration.ofMinutes(1).toNanos(),
-                        () -> remote.finish(search, new Findings(List.of(), 0), DUTIES)))
+        assertThatThrownBy(() -> QueryReads.waiting(
+                        System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> remote.find(search, SHARDS, DUTIES)))
                 .isInstanceOf(HistoryUnavailableException.class);
-        return key;
     }
 }
