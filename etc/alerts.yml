@@ -26,6 +26,13 @@ groups:
         annotations:
           summary: A zone is down or slow, or the fleet would not outlast the loss of one.
 
+      - alert: TipfleetTooManyGateways
+        expr: max(tipfleet_fleet_gateways_per_cell) > 12
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value }} gateways share one cell of replicas. Run fewer, with more cores each.'
+
       - alert: TipfleetTipOld
         # A quiet ledger looks the same. Keep the limit at several block intervals.
         expr: min(tipfleet_fleet_tip_age_seconds) > 60

@@ -126,6 +126,10 @@ final class CoordinatorMetrics {
                 "tipfleet_zone_alarms",
                 "Zones that are down or slow, or that the fleet could not do without. The status names them.",
                 status -> reporter.zones(status).alarms().size());
+        gauge(
+                "tipfleet_fleet_gateways_per_cell",
+                "The most gateways that send their calls to one cell of replicas.",
+                reporter::gatewaysPerCell);
     }
 
     private void zoneGauge(String name, String help, ToDoubleFunction<Zone> value) {

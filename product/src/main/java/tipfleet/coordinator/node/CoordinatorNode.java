@@ -26,6 +26,7 @@ import tipfleet.coordinator.raft.ReplacedException;
 import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.roster.GatewayLoads;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiClient;
@@ -105,12 +106,13 @@ public final class CoordinatorNode implements AutoCloseable {
         CoordinatorHost host = new CoordinatorHost(
                 fleetLoop, planning, polls, settings, group, raft, new ArchivedRewinds(archive), counters, network);
         member = host.member();
-        FleetLinks links = new FleetLinks(host, moves, counters);
+        GatewayLoads gateways = new GatewayLoads();
+        FleetLinks links = new FleetLinks(host, moves, counters, gateways);
         moves.onNewsForFronts(links::announceMoves);
         polls.askSelfAt(settings.id(), links.ownPolls());
 
         ApiClient api = resources.add(network.apiClient());
-        FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api, network.credentials());
+        FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api, network.credentials(), gateways);
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters);
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));

@@ -40,6 +40,7 @@ final class FleetLinks {
     private final Coordinator coordinator;
     private final MoveRegister register;
     private final NodeCounters counters;
+    private final GatewayLoads reports;
     private final PollResponder replicaPolls;
     private final PollResponder gatewayPolls;
     private final Gateways gateways = new Gateways();
@@ -47,7 +48,8 @@ final class FleetLinks {
     private final Replicas replicas = new Replicas();
     private final Feeds feeds = new Feeds();
 
-    FleetLinks(CoordinatorHost host, MoveRegister register, NodeCounters counters) {
+    FleetLinks(CoordinatorHost host, MoveRegister register, NodeCounters counters, GatewayLoads reports) {
+        this.reports = reports;
         this.host = host;
         this.coordinator = host.coordinator();
         this.register = register;
@@ -206,8 +208,6 @@ final class FleetLinks {
     }
 
     private final class Loads extends Links<GatewayLoad, LoadStretch, ForLoad> {
-        private final GatewayLoads reports = new GatewayLoads();
-
         @Override
         ForLoad wrap(@Nullable LoadStretch message, List<Move> moves) {
             return new ForLoad(message, moves);
@@ -219,7 +219,7 @@ final class FleetLinks {
         }
 
         @Override
-        synchronized void onReceived(Connection connection, GatewayLoad load) {
+        void onReceived(Connection connection, GatewayLoad load) {
             connection.send(reports.report(load, MonotonicClock.nanos()));
         }
 

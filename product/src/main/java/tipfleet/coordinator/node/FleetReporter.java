@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,9 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.Site;
+import tipfleet.protocol.shard.Cells;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.ApiClient;
@@ -39,10 +44,12 @@ final class FleetReporter {
     private final AddressBook book;
     private final ApiClient api;
     private final Credentials credentials;
+    private final GatewayLoads gateways;
 
     private @Nullable Observation latest;
 
-    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api, Credentials credentials) {
+    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api, Credentials credentials, GatewayLoads gateways) {
+        this.gateways = gateways;
         this.credentials = credentials;
         this.self = self;
         this.host = host;
@@ -87,7 +94,7 @@ final class FleetReporter {
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
                         .toList(),
-                Stream.concat(Alarms.of(seen, member, credentials).stream(), zones.alarms().stream())
+                Stream.of(Alarms.of(seen, member, credentials), zones.alarms(), crowding(status)).flatMap(List::stream)
                         .toList(),
                 members(),
                 feeds.isEmpty() ? null : feeds.getFirst().url(),
@@ -104,6 +111,22 @@ final class FleetReporter {
                         .flatMap(seat -> Stream.ofNullable(seat.zone()))
                         .toList(),
                 member.group().majority());
+    }
+
+    /** For the cell that has most. */
+    double gatewaysPerCell(FleetStatus status) {
+        Map<String, Site> sites = new HashMap<>();
+        status.replicas().stream()
+                .filter(replica -> !replica.drained())
+                .forEach(replica -> sites.put(replica.id(), new Site(replica.zone(), 0)));
+        return gateways.mostPerCell(new Cells(sites), MonotonicClock.nanos());
+    }
+
+    private List<FleetView.Alarm> crowding(FleetStatus status) {
+        double perCell = gatewaysPerCell(status);
+        String message = "%d gateways share one cell of replicas, so each uses only a part of it, and reads the archive more; run at most %d, with more cores each"
+                .formatted((int) Math.ceil(perCell), Cells.MOST_GATEWAYS);
+        return perCell > Cells.MOST_GATEWAYS ? List.of(new FleetView.Alarm("too_many_gateways", message)) : List.of();
     }
 
     URI url(Endpoint node) {

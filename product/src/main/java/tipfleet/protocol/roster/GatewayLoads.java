@@ -9,10 +9,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Stalls;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.shard.Cells;
 
 /**
  * The gateways that one coordinator node has heard lately. It is not logged: every node hears the same reports, and two
- * that disagree only make the load a little uneven. One thread at a time may use it.
+ * that disagree only make the load a little uneven. Any thread may use it.
  */
 public final class GatewayLoads {
     public static final long REPORT_INTERVAL = Timing.SECOND;
@@ -30,14 +31,37 @@ public final class GatewayLoads {
     private @Nullable String lossy;
 
     /** Returns that gateway's stretch, among those of its zone. */
-    public LoadStretch report(GatewayLoad load, long nowNanos) {
-        gateways.values().removeIf(heard -> nowNanos - heard.nanos() > FORGOTTEN_AFTER);
+    public synchronized LoadStretch report(GatewayLoad load, long nowNanos) {
+        forget(nowNanos);
         double weight = IDLE_RATE + Math.clamp(load.requestsPerSecond(), 0, Integer.MAX_VALUE);
         gateways.put(load.id(), new Heard(weight, load.zone(), load.stalls(), nowNanos));
         double before = sum(gateways.headMap(load.id(), false), load.zone());
         double total = sum(gateways, load.zone());
         return new LoadStretch(
-                before / total, (before + weight) / total, gateways.size(), judge(Zones.key(load.zone())));
+                before / total,
+                (before + weight) / total,
+                gateways.size(),
+                countIn(load.zone()),
+                judge(Zones.key(load.zone())));
+    }
+
+    /** The most gateways that send their calls to one of these cells. */
+    public synchronized double mostPerCell(Cells cells, long nowNanos) {
+        forget(nowNanos);
+        return gateways.values().stream()
+                .mapToDouble(heard -> cells.gatewaysEach(heard.zone(), countIn(heard.zone()), gateways.size()))
+                .max()
+                .orElse(0);
+    }
+
+    private void forget(long nowNanos) {
+        gateways.values().removeIf(heard -> nowNanos - heard.nanos() > FORGOTTEN_AFTER);
+    }
+
+    private int countIn(@Nullable String zone) {
+        return (int) gateways.values().stream()
+                .filter(heard -> Objects.equals(heard.zone(), zone))
+                .count();
     }
 
     /** Every proof crosses the links of the gateway's zone. At most one zone can be far worse than each other one, and it must not have most gateways. */

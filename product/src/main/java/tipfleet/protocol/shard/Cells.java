@@ -2,6 +2,7 @@ package tipfleet.protocol.shard;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.roster.Site;
 import tipfleet.protocol.roster.Zones;
@@ -12,7 +13,10 @@ import tipfleet.protocol.roster.Zones;
  *
  * <p>A fleet in one zone is one cell up to 141 replicas. That cell has two copies.
  */
-final class Cells {
+public final class Cells {
+    /** With more, each link brings a small replica so few calls that packets fill its core, and an overload may outlast its cause. */
+    public static final int MOST_GATEWAYS = 12;
+
     private static final double REPLICAS_PER_CELL = 50;
 
     /** The replicas of a smaller zone, such as one whose name is mistyped, would each own too much of history. */
@@ -25,7 +29,7 @@ final class Cells {
 
     private final Map<String, Integer> byReplica = new HashMap<>();
 
-    Cells(Map<String, Site> sites) {
+    public Cells(Map<String, Site> sites) {
         zones = Zones.of(sites.values().stream().map(Site::zone).toList(), LEAST_ZONE_SHARE);
         int[] sizes = new int[zones.count()];
         sites.values().forEach(site -> sizes[zones.numberOf(site.zone())]++);
@@ -35,6 +39,19 @@ final class Cells {
             firstCells[zone + 1] = firstCells[zone] + (sizes.length == 1 && cells == 2 ? 1 : cells);
         }
         sites.forEach((id, site) -> byReplica.put(id, cellIn(zones.numberOf(site.zone()), id)));
+    }
+
+    /**
+     * How many gateways send their calls to each of the cells that a gateway of that zone uses.
+     *
+     * @param inZone how many gateways name that zone
+     * @param all how many there are. Those of a zone with no cells use all cells
+     */
+    public double gatewaysEach(@Nullable String zone, int inZone, int all) {
+        long own = IntStream.range(0, count())
+                .filter(cell -> zone != null && zone.equals(zone(cell)))
+                .count();
+        return own == 0 ? (double) all / count() : (double) inZone / own;
     }
 
     int count() {

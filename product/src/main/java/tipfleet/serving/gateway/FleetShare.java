@@ -13,6 +13,7 @@ import tipfleet.protocol.shard.Owners;
  * @param cellParts for each cell, the part of this gateway's calls that should go there. A cell that is linked and has
  *     none is a spare, for hedges and faults
  * @param cellSizes for each cell, how many replicas its load was meant for
+ * @param leftToOthers the replicas of its own cells that are only spares, since those cells have too many gateways
  * @param inOtherZones the replicas that are known to be in another zone than this gateway
  */
 record FleetShare(
@@ -20,13 +21,13 @@ record FleetShare(
         Owners owners,
         List<Double> cellParts,
         List<Integer> cellSizes,
-        Set<String> inOtherZones) {
-    static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), List.of(0), Set.of());
+        Set<String> leftToOthers, Set<String> inOtherZones) {
+    static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), List.of(0), Set.of(), Set.of());
 
     /** The same with the replicas that an operator has listed, which are taken to be spread evenly over the cells. */
     FleetShare limitedTo(List<Endpoint> listed) {
         List<Integer> sizes = Collections.nCopies(cellParts.size(), listed.size() / cellParts.size());
-        return new FleetShare(listed, owners, cellParts, sizes, inOtherZones);
+        return new FleetShare(listed, owners, cellParts, sizes, Set.of(), inOtherZones);
     }
 
     /** The cell for a call, given a random number from 0 to 1. */

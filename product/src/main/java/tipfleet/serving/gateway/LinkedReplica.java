@@ -31,6 +31,7 @@ final class LinkedReplica {
     // The pool sets these at each check.
     int cell;
     boolean near = true;
+    boolean leftToOthers;
 
     @Nullable
     String zone;

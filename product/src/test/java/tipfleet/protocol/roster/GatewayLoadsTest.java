@@ -35,7 +35,7 @@ class GatewayLoadsTest {
         loads.report(new GatewayLoad(1, 5_000, "a"), 0);
         loads.report(new GatewayLoad(2, 5_000, "b"), 0);
 
-        assertThat(loads.report(new GatewayLoad(3, 5_000, "a"), 0)).isEqualTo(new LoadStretch(0.5, 1, 3));
+        assertThat(loads.report(new GatewayLoad(3, 5_000, "a"), 0)).isEqualTo(new LoadStretch(0.5, 1, 3, 2, false));
     }
 
     @Test
