@@ -112,7 +112,8 @@ public final class CoordinatorNode implements AutoCloseable {
         polls.askSelfAt(settings.id(), links.ownPolls());
 
         ApiClient api = resources.add(network.apiClient());
-        FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api, network.credentials(), gateways);
+        FleetReporter reporter =
+                new FleetReporter(settings.id(), host, moves.book(), api, network.credentials(), gateways);
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters);
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));

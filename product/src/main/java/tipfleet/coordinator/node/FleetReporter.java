@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +47,13 @@ final class FleetReporter {
 
     private @Nullable Observation latest;
 
-    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api, Credentials credentials, GatewayLoads gateways) {
+    FleetReporter(
+            String self,
+            CoordinatorHost host,
+            AddressBook book,
+            ApiClient api,
+            Credentials credentials,
+            GatewayLoads gateways) {
         this.gateways = gateways;
         this.credentials = credentials;
         this.self = self;
@@ -94,7 +99,8 @@ final class FleetReporter {
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
                         .toList(),
-                Stream.of(Alarms.of(seen, member, credentials), zones.alarms(), crowding(status)).flatMap(List::stream)
+                Stream.of(Alarms.of(seen, member, credentials), zones.alarms(), crowding(status))
+                        .flatMap(List::stream)
                         .toList(),
                 members(),
                 feeds.isEmpty() ? null : feeds.getFirst().url(),
@@ -124,8 +130,9 @@ final class FleetReporter {
 
     private List<FleetView.Alarm> crowding(FleetStatus status) {
         double perCell = gatewaysPerCell(status);
-        String message = "%d gateways share one cell of replicas, so each uses only a part of it, and reads the archive more; run at most %d, with more cores each"
-                .formatted((int) Math.ceil(perCell), Cells.MOST_GATEWAYS);
+        String message =
+                "%d gateways share one cell of replicas, so each uses only a part of it, and reads the archive more; run at most %d, with more cores each"
+                        .formatted((int) Math.ceil(perCell), Cells.MOST_GATEWAYS);
         return perCell > Cells.MOST_GATEWAYS ? List.of(new FleetView.Alarm("too_many_gateways", message)) : List.of();
     }
 

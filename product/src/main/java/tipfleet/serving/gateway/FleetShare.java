@@ -21,7 +21,8 @@ record FleetShare(
         Owners owners,
         List<Double> cellParts,
         List<Integer> cellSizes,
-        Set<String> leftToOthers, Set<String> inOtherZones) {
+        Set<String> leftToOthers,
+        Set<String> inOtherZones) {
     static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), List.of(0), Set.of(), Set.of());
 
     /** The same with the replicas that an operator has listed, which are taken to be spread evenly over the cells. */

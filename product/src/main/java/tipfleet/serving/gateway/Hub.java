@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.hedge.RetryBudget;
+import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
@@ -14,9 +16,10 @@ import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.ShortSlices;
 import tipfleet.serving.answer.Loops;
-import tipfleet.serving.link.Link;
+import tipfleet.serving.link.CallLink;
 import tipfleet.serving.link.Meeter;
 import tipfleet.serving.link.ReplicaLink;
+import tipfleet.serving.peer.OwnerLinks;
 
 /**
  * The one thread of a gateway that has its links, cache, queues and hedges. A replica so has one link for each gateway, and the calls of all the
@@ -51,6 +54,21 @@ public final class Hub implements AutoCloseable {
         return loop;
     }
 
+    /** Only for the hub's thread. */
+    public OwnerLinks ownerLinks() {
+        return new OwnerRoutes(forwarder);
+    }
+
+    /** Pays for the hedges of calls and searches alike. Only for the hub's thread. */
+    public RetryBudget budget() {
+        return forwarder.budget;
+    }
+
+    /** Any thread may ask. */
+    public Owners owners() {
+        return replicas.share().owners();
+    }
+
     /** Whether a query would be answered now, as far as is known. Any thread may ask. */
     boolean isReady() {
         return forwarder.pool.summary().ready() && forwarder.proofs.lastTip() != null && !replicas.standsAside();
@@ -82,7 +100,7 @@ public final class Hub implements AutoCloseable {
         }
 
         @Override
-        public Link dial(Endpoint replica, Runnable heard) {
+        public CallLink dial(Endpoint replica, Runnable heard) {
             return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard, Meeter.NONE);
         }
 

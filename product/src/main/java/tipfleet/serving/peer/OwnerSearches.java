@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.hedge.Hedging;
 import tipfleet.protocol.hedge.RetryBudget;
 import tipfleet.serving.answer.Loops;
-import tipfleet.serving.link.Link;
+import tipfleet.serving.link.CallLink;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 
@@ -31,7 +31,7 @@ public final class OwnerSearches {
     private static final long PATIENCE_NANOS = 250_000_000;
 
     /** How often a late search looks whether its owners have fallen silent. */
-    private static final long LOOK_NANOS = Link.DEAD_SILENCE_NANOS / 6;
+    private static final long LOOK_NANOS = CallLink.DEAD_SILENCE_NANOS / 6;
 
     private final EventLoop loop;
     private final OwnerLinks links;
@@ -151,7 +151,7 @@ public final class OwnerSearches {
         }
 
         private boolean isSilent(Asked attempt, long nowNanos) {
-            return links.silenceNanos(attempt.owner(), nowNanos) >= Link.DEAD_SILENCE_NANOS;
+            return links.silenceNanos(attempt.owner(), nowNanos) >= CallLink.DEAD_SILENCE_NANOS;
         }
 
         private void cancelTimer() {

@@ -278,7 +278,7 @@ class GatewayTest {
     void queryThatItsReplicaHasPassedIsLeftToItForAWhile() throws IOException {
         onlyFirst();
         // At the shortest delay, any hiccup of this machine would count as the replica's stall.
-        front.hedgeAfter(Attempt.LONG_WORK_NANOS / 2);
+        front.hedgeAfter(CallAttempt.LONG_WORK_NANOS / 2);
         first.mood = Mood.STUCK;
         long sentNanos = front.clock.getAsLong();
         try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
@@ -289,20 +289,20 @@ class GatewayTest {
             front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
 
             assertThat(client.read().body()).isEqualTo("second 1 /v1/blocks/1");
-            assertThat(front.clock.getAsLong() - sentNanos).isGreaterThan(Attempt.LONG_WORK_NANOS);
+            assertThat(front.clock.getAsLong() - sentNanos).isGreaterThan(CallAttempt.LONG_WORK_NANOS);
         }
     }
 
     @Test
     void loneQueryThatWaitsForTheArchiveIsLeftToItsReplicaForAWhile() throws IOException {
-        front.hedgeAfter(Attempt.LONG_WORK_NANOS / 2);
+        front.hedgeAfter(CallAttempt.LONG_WORK_NANOS / 2);
         first.mood = Mood.WORKING;
 
         eventually().until(() -> {
             int calls = first.calls.get();
             long sentNanos = front.clock.getAsLong();
             front.send(get("/v1/blocks/" + ThreadLocalRandom.current().nextInt(1 << 30)));
-            return first.calls.get() > calls && front.clock.getAsLong() - sentNanos > Attempt.LONG_WORK_NANOS;
+            return first.calls.get() > calls && front.clock.getAsLong() - sentNanos > CallAttempt.LONG_WORK_NANOS;
         });
     }
 

@@ -167,7 +167,7 @@ class RoutingTest {
 
     private int callsOfAHundred(ScriptedReplica replica) throws IOException {
         // With no hedge, every replica is idle at each choice.
-        front.hedgeAfter(Attempt.LONG_WORK_NANOS);
+        front.hedgeAfter(CallAttempt.LONG_WORK_NANOS);
         int before = replica.calls.get();
         try (Wire client = new Wire(front.port())) {
             for (int i = 0; i < 100; i++) {

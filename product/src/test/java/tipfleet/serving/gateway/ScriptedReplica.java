@@ -58,7 +58,7 @@ final class ScriptedReplica implements AutoCloseable {
         STUCK,
         /** The same, but says at once that they are costly. */
         COSTLY,
-        /** Does any of the above, and answers in any order. */
+        /** Does any of the above, stalls, and answers in any order. */
         ERRATIC,
         UNREADY
     }
@@ -212,6 +212,9 @@ final class ScriptedReplica implements AutoCloseable {
 
     private Mood drawMood() {
         int draw = random.nextInt(200);
+        if (draw == 1) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(40));
+        }
         return draw == 0 ? Mood.HANGING_UP : draw < 20 ? Mood.REFUSING : draw < 60 ? Mood.ERRATIC : Mood.ANSWERING;
     }
 }

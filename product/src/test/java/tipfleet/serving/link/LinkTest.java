@@ -114,7 +114,7 @@ class LinkTest {
             pair.runAtGateway(() -> pair.link.cancel(sent.id));
         } else {
             pair.replicasEnd.close();
-            assertThat(sent.outcome.get()).isEqualTo(Link.BROKEN);
+            assertThat(sent.outcome.get()).isEqualTo(CallLink.BROKEN);
         }
 
         assertThat(supplies.get()).isEqualTo(UNAVAILABLE);
@@ -212,7 +212,7 @@ class LinkTest {
         pair.replicasEnd.eventLoop().execute(pause::acquireUninterruptibly);
 
         try {
-            eventually().until(() -> silenceNanos() > Link.DEAD_SILENCE_NANOS);
+            eventually().until(() -> silenceNanos() > CallLink.DEAD_SILENCE_NANOS);
         } finally {
             pause.release();
         }

@@ -44,7 +44,7 @@ final class LinkedPair implements AutoCloseable, Meeter {
     record Meeting(byte[] needs, CompletableFuture<byte[]> supplies) {}
 
     /** A call as its gateway sees it. The outcome is an {@link Answer} or a {@link Refused}. */
-    static final class Sent implements Link.Caller {
+    static final class Sent implements CallLink.Caller {
         final CompletableFuture<Object> outcome = new CompletableFuture<>();
         int id;
 

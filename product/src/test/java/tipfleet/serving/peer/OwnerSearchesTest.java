@@ -16,7 +16,7 @@ import tipfleet.protocol.hedge.RetryBudget;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.link.Link;
+import tipfleet.serving.link.CallLink;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.ScanRange;
@@ -106,7 +106,7 @@ class OwnerSearchesTest {
 
         @Override
         public long silenceNanos(String id, long nowNanos) {
-            return silent.contains(id) ? Link.DEAD_SILENCE_NANOS : 0;
+            return silent.contains(id) ? CallLink.DEAD_SILENCE_NANOS : 0;
         }
 
         @Override

@@ -21,7 +21,7 @@ import tipfleet.storage.search.Findings;
  * <p>A replica's health is only what its link shows: whether it is open, how long it has been silent, and whether it says that it is
  * ready. So no request can take a replica out of use.
  */
-public interface Link extends AutoCloseable {
+public interface CallLink extends AutoCloseable {
     /** What {@link #send} returns when the link has just broken. */
     int NOT_SENT = 0;
 

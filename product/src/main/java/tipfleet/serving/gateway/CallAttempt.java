@@ -2,15 +2,14 @@ package tipfleet.serving.gateway;
 
 import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.api.Answer;
-import tipfleet.serving.link.Link;
+import tipfleet.serving.link.CallLink;
 
 /** One replica's chance to answer a {@link HedgedCall}. Pure. */
-final class Attempt implements Link.Caller {
+final class CallAttempt implements CallLink.Caller {
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -24,9 +23,9 @@ final class Attempt implements Link.Caller {
     private boolean costly;
     private boolean over;
     private boolean cancelled;
-    private @Nullable Refused refusal;
+    private boolean wasRefused;
 
-    Attempt(HedgedCall call, Forwarder forwarder, LinkedReplica replica, long sentNanos) {
+    CallAttempt(HedgedCall call, Forwarder forwarder, LinkedReplica replica, long sentNanos) {
         this.call = call;
         this.forwarder = forwarder;
         this.replica = replica;
@@ -35,7 +34,7 @@ final class Attempt implements Link.Caller {
 
     void send(TipId tip, Call asked) {
         id = replica.link.send(tip, asked, this, sentNanos);
-        over = id == Link.NOT_SENT;
+        over = id == CallLink.NOT_SENT;
         if (over) {
             forwarder.watch(call);
         } else {
@@ -56,9 +55,8 @@ final class Attempt implements Link.Caller {
         return costly;
     }
 
-    @Nullable
-    Refused refusal() {
-        return refusal;
+    boolean wasRefused() {
+        return wasRefused;
     }
 
     /** Whether an answer may still come, from a replica that is alive. */
@@ -72,8 +70,7 @@ final class Attempt implements Link.Caller {
      */
     boolean isLate(long delayNanos, long nowNanos) {
         long ageNanos = nowNanos - sentNanos;
-        return ageNanos >= delayNanos
-                && (2 * replica.link.silenceNanos(nowNanos) >= delayNanos || ageNanos >= LONG_WORK_NANOS);
+        return ageNanos >= delayNanos && (replica.hasStalled(delayNanos / 2, nowNanos) || ageNanos >= LONG_WORK_NANOS);
     }
 
     /** It is as old as the hedges' delay. */
@@ -112,6 +109,7 @@ final class Attempt implements Link.Caller {
     public void answered(boolean namesTip, Answer answer) {
         over = true;
         timeFirstReply();
+        replica.answered(forwarder.nowNanos());
         forwarder.budget.earn(1);
         call.answered(namesTip, answer);
     }
@@ -121,7 +119,7 @@ final class Attempt implements Link.Caller {
         // A broken link tells all of its calls, and an earlier one may have ended this.
         if (!over) {
             over = true;
-            refusal = refused;
+            wasRefused = true;
             call.refused(refused);
         }
     }
