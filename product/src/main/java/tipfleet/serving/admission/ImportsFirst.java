@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.runtime.os.Headroom;
+import tipfleet.serving.admission.QueryShare.Asked;
 
 /**
  * Keeps queries from making a replica so late with a block that it is benched. Any thread may use it.
@@ -42,6 +43,7 @@ public final class ImportsFirst implements AutoCloseable {
     private final AtomicLong paidUntilNanos;
     private volatile QueryShare limits;
     private volatile long overloadedUntilNanos;
+    private volatile boolean direct = true;
 
     /** Counts the changes of what is lacking. Each ends the loops' timers, and their debts. */
     private volatile long spell;
@@ -72,9 +74,10 @@ public final class ImportsFirst implements AutoCloseable {
             return;
         }
         long nowNanos = clock.getAsLong();
-        boolean changed = !lacks.equals(limits.lacks());
-        limits = limits.after(lacks, nowNanos);
-        if (changed) {
+        QueryShare before = limits;
+        limits = before.after(lacks, nowNanos);
+        if (!lacks.equals(before.lacks())
+                || limits.backlog().steps() != before.backlog().steps()) {
             long begun = ++spell;
             paidUntilNanos.set(nowNanos);
             loops.forEach(loop -> payLater(loop, begun, 0));
@@ -89,13 +92,20 @@ public final class ImportsFirst implements AutoCloseable {
         overloadedUntilNanos = nowNanos + Timing.SECOND;
     }
 
+    /** Says of one call in many whether a client sent it directly, or else a gateway. That stands for all until the next sample. */
+    public void sampled(boolean isDirect) {
+        if (direct != isDirect) {
+            direct = isDirect;
+        }
+    }
+
     /** While the replica is late, sleeps for what the calling thread has used beyond the queries' share. Says whether it slept. */
     public boolean pay() {
         if (limits.lacks().isEmpty() || Thread.currentThread().isVirtual()) {
             return false;
         }
         long nowNanos = clock.getAsLong();
-        double share = limits.at(nowNanos, nowNanos - overloadedUntilNanos < 0, busy);
+        double share = limits.at(nowNanos, asked(nowNanos), busy);
         Paid before = paid.get();
         Paid now = share < 1 ? new Paid(spell, THREADS.getCurrentThreadCpuTime()) : null;
         paid.set(now);
@@ -112,6 +122,12 @@ public final class ImportsFirst implements AutoCloseable {
         closed = true;
     }
 
+    private Asked asked(long nowNanos) {
+        return nowNanos - overloadedUntilNanos < 0
+                ? Asked.BEYOND_CAPACITY
+                : direct ? Asked.DIRECTLY : Asked.BY_GATEWAYS;
+    }
+
     private boolean sleepFor(long usedNanos, double share, long ofSpell) {
         long nowNanos = clock.getAsLong();
         long costNanos = (long) (usedNanos / share / cores.getAsDouble());
@@ -125,7 +141,8 @@ public final class ImportsFirst implements AutoCloseable {
 
     /** Has the loop pay for all of its work, not only for queries, once a limit can be in force. */
     private void payLater(EventLoop loop, long ofSpell, long leastNanos) {
-        long untilLimitNanos = limits.nanosUntilLimit(clock.getAsLong());
+        long nowNanos = clock.getAsLong();
+        long untilLimitNanos = limits.nanosUntilLimit(asked(nowNanos), nowNanos);
         if (spell == ofSpell && untilLimitNanos != QueryShare.NEVER && !loop.isShuttingDown()) {
             loop.schedule(
                     () -> payLater(loop, ofSpell, spell == ofSpell && pay() ? STEP_NANOS : IDLE_STEP_NANOS),

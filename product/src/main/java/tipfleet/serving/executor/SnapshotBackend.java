@@ -80,7 +80,7 @@ public final class SnapshotBackend implements Backend {
     @Override
     public void refusedUnread() {
         source.importsFirst.overloaded(System.nanoTime());
-        giveWayToImports();
+        giveWayToImports(true);
     }
 
     /** An idle replica does not poll, and its lease says only that it reaches the leader. So the check proves the tip. */
@@ -98,7 +98,7 @@ public final class SnapshotBackend implements Backend {
 
     @Override
     public void answer(Call call, Recipient recipient) {
-        giveWayToImports();
+        giveWayToImports(true);
         if (unasked.isEmpty()) {
             loop.execute(this::askGate);
         }
@@ -114,7 +114,7 @@ public final class SnapshotBackend implements Backend {
 
     /** Answers from the block that a gateway has named. That is no proof of the tip, so only a gateway may call it. */
     public void answerAt(long epoch, Hash block, Call call, Recipient recipient) {
-        giveWayToImports();
+        giveWayToImports(false);
         try (Admitted admitted = gate.tryAdmit(epoch, block)) {
             if (admitted != null) {
                 answers.answer(call, admitted, recipient);
@@ -193,7 +193,7 @@ public final class SnapshotBackend implements Backend {
                 Loops.afterNextPoll(loop, this::answerForASlice);
                 return;
             }
-            giveWayToImports();
+            giveWayToImports(true);
             answerNext(beganNanos);
         }
         answering = false;
@@ -228,9 +228,10 @@ public final class SnapshotBackend implements Backend {
     }
 
     /** A saturated loop's round lasts a tenth of a second or more. Paying only between rounds would use up half of the leader's grace. */
-    private void giveWayToImports() {
+    private void giveWayToImports(boolean direct) {
         if (++unpaidSteps == STEPS_PER_PAYMENT) {
             unpaidSteps = 0;
+            source.importsFirst.sampled(direct);
             source.importsFirst.pay();
         }
     }

@@ -5,15 +5,18 @@ import static tipfleet.protocol.Timing.SECOND;
 import static tipfleet.serving.admission.QueryShare.TIP_SHARE;
 import static tipfleet.serving.admission.QueryShare.USUAL_SHARE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.QueryShare.Asked;
 import tipfleet.serving.admission.QueryShare.Lacks;
 
 class QueryShareTest {
     private long nowNanos;
     private boolean busy = true;
+    private Asked asked = Asked.DIRECTLY;
     private QueryShare limits = QueryShare.UNLIMITED;
 
     @Test
@@ -21,11 +24,11 @@ class QueryShareTest {
         miss(IntStream.of(1));
 
         assertThat(shareAfter(SECOND - 1)).isEqualTo(1);
-        assertThat(limits.at(nowNanos, true, () -> true)).isEqualTo(USUAL_SHARE);
+        assertThat(limits.at(nowNanos, Asked.BEYOND_CAPACITY, () -> true)).isEqualTo(USUAL_SHARE);
         assertThat(shareAfter(1)).isEqualTo(USUAL_SHARE);
         miss(IntStream.empty());
         assertThat(shareAfter(0)).isEqualTo(1);
-        assertThat(limits.nanosUntilLimit(nowNanos)).isEqualTo(QueryShare.NEVER);
+        assertThat(limits.nanosUntilLimit(asked, nowNanos)).isEqualTo(QueryShare.NEVER);
     }
 
     @Test
@@ -60,7 +63,7 @@ class QueryShareTest {
     }
 
     @Test
-    void forkLimitsQueriesForAsLongAsItsBlocksAreStored() {
+    void forkLimitsDirectClientsForAsLongAsItsBlocksAreStored() {
         for (int stored = 0; stored < 7; stored++) {
             limits = limits.after(new Lacks(false, blocks(IntStream.range(stored, 7)), List.of()), nowNanos);
             assertThat(shareAfter(2 * SECOND)).isEqualTo(USUAL_SHARE);
@@ -79,54 +82,82 @@ class QueryShareTest {
     }
 
     @Test
-    void replicaThatGainsOnTheLedgerKeepsTheUsualShareFromTheStart() {
-        for (int step = 0; step < 15; step++) {
-            miss(IntStream.range(2 * step, 20 + step));
-            assertThat(shareAfter(2 * SECOND)).isEqualTo(USUAL_SHARE);
+    void forksBurstDoesNotLimitGatewaysCalls() {
+        asked = Asked.BY_GATEWAYS;
+        for (int posted = 1; posted < 6; posted++) {
+            limits = limits.after(new Lacks(false, blocks(IntStream.range(posted / 2, posted)), List.of()), nowNanos);
+            assertThat(shareAfter(SECOND)).isEqualTo(1);
+        }
+
+        for (int stored = 2; stored < 9; stored++) {
+            int head = 5 + stored / 3;
+            limits = limits.after(
+                    new Lacks(
+                            false, blocks(IntStream.range(stored, head)), blocks(IntStream.rangeClosed(stored, head))),
+                    nowNanos);
+            assertThat(shareAfter(SECOND)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void gatewaysCallsGiveWayOnceNoBlockHasBeenStoredForTwoSeconds() {
+        asked = Asked.BY_GATEWAYS;
+        miss(IntStream.of(1));
+
+        assertThat(shareAfter(2 * SECOND - 1)).isEqualTo(1);
+        assertThat(shareAfter(1)).isEqualTo(USUAL_SHARE);
+    }
+
+    @Test
+    void replicaThatGainsOnTheLedgerIsNotLimitedFromTheStart() {
+        asked = Asked.BY_GATEWAYS;
+        for (int second = 0; second < 30; second++) {
+            miss(IntStream.range(second, 20 + second / 2));
+            assertThat(shareAfter(SECOND)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void replicaThatIsAlwaysAFewBlocksBehindAFastLedgerIsNotLimited() {
+        for (int block = 0; block < 100; block++) {
+            miss(IntStream.of(block));
+            assertThat(shareAfter(SECOND / 4)).isEqualTo(1);
         }
     }
 
     @Test
     void shareHalvesWhileTheLedgerOutrunsTheReplicaAndReturnsOnceItGains() {
-        for (int second = 0; second <= 8; second++) {
-            miss(IntStream.range(second, 20 + 2 * second));
-            assertThat(shareAfter(SECOND)).isEqualTo(USUAL_SHARE / (1 << second / 4));
-        }
+        asked = Asked.BY_GATEWAYS;
+        List<Double> shares = new ArrayList<>();
 
-        for (int second = 9; second <= 20; second++) {
-            miss(IntStream.range(2 * second, 42));
+        for (int second = 0; second <= 36; second++) {
+            miss(IntStream.range(second, 20 + 2 * Math.min(second, 20)));
+            if (second % 4 == 0) {
+                shares.add(shareAfter(0));
+            }
             nowNanos += SECOND;
         }
-        assertThat(shareAfter(0)).isEqualTo(USUAL_SHARE);
+
+        assertThat(shares).containsExactly(1.0, 0.4, 0.2, 0.1, 0.1, 0.1, 0.1, 0.2, 0.4, 1.0);
     }
 
     @Test
     void backlogThatGrowsAgainIsNotExcusedByItsPeak() {
+        asked = Asked.BY_GATEWAYS;
         miss(IntStream.range(0, 40));
         nowNanos += 10 * SECOND;
-        miss(IntStream.range(38, 40));
-        nowNanos += 10 * SECOND;
 
-        miss(IntStream.range(39, 59));
-
-        assertThat(shareAfter(0)).isLessThan(USUAL_SHARE);
-    }
-
-    @Test
-    void blockThatIsStoredBeforeTheNextComesIsNoGainOnTheLedger() {
-        for (int step = 0; step < 6; step++) {
-            miss(IntStream.range(step, step + 3));
-            nowNanos += SECOND;
-            miss(IntStream.range(step + 1, step + 3));
+        for (int second = 0; second <= 4; second++) {
+            miss(IntStream.range(38 + second, 40 + 2 * second));
             nowNanos += SECOND;
         }
 
-        assertThat(shareAfter(0)).isLessThan(USUAL_SHARE);
+        assertThat(shareAfter(0)).isEqualTo(USUAL_SHARE);
     }
 
     private double shareAfter(long nanos) {
         nowNanos += nanos;
-        return limits.at(nowNanos, false, () -> busy);
+        return limits.at(nowNanos, asked, () -> busy);
     }
 
     private void miss(IntStream head) {

@@ -37,6 +37,7 @@ final class SimulatedHost {
     final List<Long> storedMillis = new ArrayList<>();
 
     int packets;
+    int mostMissing;
 
     private record Event(long dueNanos, long order, Runnable action) {}
 
@@ -89,14 +90,22 @@ final class SimulatedHost {
 
     /** From now on a block comes every 2 s, and needs that share of the core. Beside queries, an import gets a quarter of what packets leave. */
     void offerBlocks(double share) {
-        missing.add(new Hash(nowNanos, 0, 0, 0));
-        noteLacks();
-        imports.add((long) (2 * SECOND * share), () -> {
-            missing.remove();
-            noteLacks();
-            storedMillis.add(nowNanos / MILLISECOND);
-        });
+        offerBurst(1, share);
         after(2 * SECOND, () -> offerBlocks(share));
+    }
+
+    /** So many blocks at once, as of a fork. */
+    void offerBurst(int blocks, double share) {
+        for (int i = 0; i < blocks; i++) {
+            missing.add(new Hash(scheduled++, 0, 0, 0));
+            imports.add((long) (2 * SECOND * share), () -> {
+                missing.remove();
+                noteLacks();
+                storedMillis.add(nowNanos / MILLISECOND);
+            });
+        }
+        mostMissing = Math.max(mostMissing, missing.size());
+        noteLacks();
     }
 
     int missingBlocks() {
@@ -129,7 +138,7 @@ final class SimulatedHost {
     private void pay() {
         unpaidNanos += STEP_NANOS;
         if (unpaidNanos >= PAYMENT_NANOS) {
-            double share = limits.at(nowNanos, false, () -> busyNow);
+            double share = limits.at(nowNanos, QueryShare.Asked.BY_GATEWAYS, () -> busyNow);
             if (share < 1) {
                 paidUntilNanos = Math.max(paidUntilNanos, nowNanos - unpaidNanos)
                         + (long) (unpaidNanos / share / obtainableCores);

@@ -54,10 +54,25 @@ class SmallHostTest {
                         .isLessThan(4000);
             }
             assertThat(host.missingBlocks()).isLessThanOrEqualTo(2);
+            assertThat(host.mostMissing).isLessThanOrEqualTo(4);
             assertThat(host.answeredAfterMillis.size() / 30.0)
                     .as("answers a second, where a whole core gives 530 with two packets a call")
                     .isGreaterThan(0.6 * 530 * (1 - importShare));
         }
+    }
+
+    /** The host is about three quarters busy before the burst. */
+    @Test
+    void forksBurstDelaysNoCallUntilItsClientAsksAgain() {
+        var host = new SimulatedHost(0, 6);
+        host.offerBlocks(0.15);
+        host.run(10, 450);
+
+        host.offerBurst(6, 0.15);
+
+        assertCalm(host, 450, "during the burst");
+        host.run(10, 450);
+        assertThat(host.missingBlocks()).isLessThanOrEqualTo(1);
     }
 
     @Test
