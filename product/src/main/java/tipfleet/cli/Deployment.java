@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.authority.ClusterFolder;
 import tipfleet.runtime.authority.CredentialHolder;
@@ -25,8 +26,17 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.TextFiles;
 import tipfleet.storage.archive.ArchiveLocation;
 
-/** A fleet's named hosts and its archive, from which every role's settings file follows. */
-record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocation archive) {
+/**
+ * A fleet's named hosts and its archive, from which every role's settings file follows.
+ *
+ * @param gatewaysArchive the archive with keys that only read, or null if gateways get none. Clients reach gateways, so they never get the
+ *     writers' keys
+ */
+record Deployment(
+        Seats coordinators,
+        Map<String, Endpoint> feeds,
+        ArchiveLocation archive,
+        @Nullable ArchiveLocation gatewaysArchive) {
     // Apart, so that one host can run any of the roles together.
     private static final int COORDINATOR_PORT = 7100;
     private static final int FEED_PORT = 7110;
@@ -34,9 +44,13 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
     static final String ARCHIVE_KEYS = "archive-keys";
     private static final Set<CredentialRole> NAMED = Set.of(COORDINATOR, FEED, CredentialRole.ANY);
 
-    static Deployment of(List<String> coordinators, List<String> feeds, ArchiveLocation archive) {
+    static Deployment of(
+            List<String> coordinators, List<String> feeds, ArchiveLocation archive, @Nullable Path gatewaysKeys) {
         Deployment deployment = SetupException.validated(() -> new Deployment(
-                new Seats(nodes(COORDINATOR, coordinators, COORDINATOR_PORT)), nodes(FEED, feeds, FEED_PORT), archive));
+                new Seats(nodes(COORDINATOR, coordinators, COORDINATOR_PORT)),
+                nodes(FEED, feeds, FEED_PORT),
+                archive,
+                gatewaysKeys == null ? null : archive.withReadersKeys(gatewaysKeys)));
         for (String feed : deployment.feeds.keySet()) {
             if (deployment.coordinators.endpoints().containsKey(feed)) {
                 throw new SetupException("a feed and a coordinator are both named " + feed);
@@ -47,8 +61,8 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
 
     /** Issues the credentials that are missing, and writes the settings beside each. */
     void writeTo(ClusterFolder cluster) throws IOException, GeneralSecurityException {
-        String keysFile = archive.credentialsFile();
-        byte[] keys = keysFile == null ? new byte[0] : Files.readAllBytes(Path.of(keysFile));
+        byte[] writersKeys = keysOf(archive);
+        byte[] readersKeys = keysOf(gatewaysArchive);
         coordinators
                 .endpoints()
                 .forEach((id, node) -> cluster.issue(new CredentialHolder(id, COORDINATOR, node.host())));
@@ -62,12 +76,19 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
         for (CredentialHolder holder : cluster.holders()) {
             List<String> settings = settings(holder);
             if (settings.contains("archive-credentials=" + ARCHIVE_KEYS)) {
-                DurableFiles.writePrivate(cluster.folder(holder).resolve(ARCHIVE_KEYS), keys);
+                DurableFiles.writePrivate(
+                        cluster.folder(holder).resolve(ARCHIVE_KEYS),
+                        holder.role() == CredentialRole.GATEWAY ? readersKeys : writersKeys);
             }
             if (!settings.isEmpty()) {
                 write(cluster.folder(holder).resolve(holder.role() + ".conf"), settings);
             }
         }
+    }
+
+    private static byte[] keysOf(@Nullable ArchiveLocation location) throws IOException {
+        String file = location == null ? null : location.credentialsFile();
+        return file == null ? new byte[0] : Files.readAllBytes(Path.of(file));
     }
 
     /** Keeps the lines that the operator has added below ours. */
@@ -90,7 +111,10 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
             case COORDINATOR -> named(holder, coordinators.endpoints());
             case FEED -> named(holder, feeds);
             case REPLICA -> node(holder, REPLICA_PORT);
-            case GATEWAY -> List.of("host=0.0.0.0", seats);
+            case GATEWAY -> {
+                List<String> settings = new ArrayList<>(List.of("host=0.0.0.0", seats));
+                yield gatewaysArchive == null ? settings : withArchive(settings, gatewaysArchive);
+            }
             case OPERATOR, MONITOR -> List.of(seats);
             case PUBLISHER ->
                 List.of("feed="
@@ -115,6 +139,10 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
                 "port=" + port,
                 "data=/var/lib/tipfleet/" + holder.role(),
                 "coordinators=" + coordinators));
+        return withArchive(settings, archive);
+    }
+
+    private static List<String> withArchive(List<String> settings, ArchiveLocation archive) {
         List<String> options = new ArchiveLocation(
                         archive.place(),
                         archive.endpoint(),

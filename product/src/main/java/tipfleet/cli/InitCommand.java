@@ -47,6 +47,13 @@ final class InitCommand implements Callable<Integer> {
     private ArchiveOptions archive;
 
     @Option(
+            names = "--gateway-archive-credentials",
+            paramLabel = "FILE",
+            description = "Separate keys that can only read the bucket. With them, gateways read old history for their"
+                    + " replicas, which then carry far more queries.")
+    private @Nullable Path gatewaysKeys;
+
+    @Option(
             names = "--hosts",
             split = COMMA,
             splitSynopsisLabel = ",",
@@ -73,13 +80,17 @@ final class InitCommand implements Callable<Integer> {
         if (coordinators == null || feeds == null) {
             throw new SetupException("give --coordinators, --feeds and --archive");
         }
-        Deployment deployment = Deployment.of(coordinators, feeds, archive.required());
+        Deployment deployment = Deployment.of(coordinators, feeds, archive.required(), gatewaysKeys);
         ClusterFolder cluster = ClusterFolder.openOrCreate(dir);
         deployment.writeTo(cluster);
         System.out.println("Each of these folders is ready for its hosts, where `scripts/install FOLDER` starts it:");
         for (CredentialHolder holder : cluster.holders()) {
             String where = holder.host() == null ? "any " + holder.role() : holder.host();
             System.out.printf("  %-40s %s%n", cluster.folder(holder), where);
+        }
+        if (gatewaysKeys == null) {
+            System.out.println("Gateways have no archive, so replicas fetch old history by themselves."
+                    + " docs/gateway.md says how to spare them that.");
         }
         CredentialsCommand.remindOfRotation(cluster);
         return 0;

@@ -65,6 +65,22 @@ public record ArchiveLocation(
                 new S3Requests(bucketUrl(parts.group(1), region), region, credentials(), Clock.systemUTC()));
     }
 
+    /**
+     * The same bucket, with keys for nodes that must not be able to write to it. Only the bucket knows what keys may do, so this can refuse
+     * no more than the writers' own.
+     */
+    public ArchiveLocation withReadersKeys(Path file) {
+        if (region == null) {
+            throw new SetupException("keys are for an archive in a bucket, and " + place + " is a folder");
+        }
+        ArchiveLocation readers = s3(place, endpoint, region, file);
+        String writersId = credentialsFile == null ? System.getenv("AWS_ACCESS_KEY_ID") : keyId();
+        if (readers.keyId().equals(writersId)) {
+            throw new SetupException(file + " has the keys that write the archive; give keys that can only read it");
+        }
+        return readers;
+    }
+
     /** The options that give a node this location. */
     public List<String> options() {
         List<String> options = new ArrayList<>(List.of("--archive", place));
@@ -96,9 +112,13 @@ public record ArchiveLocation(
         return parts.group(2) == null ? "" : parts.group(2);
     }
 
+    private String keyId() {
+        return credentials().resolveCredentials().accessKeyId();
+    }
+
     private AwsCredentialsProvider credentials() {
         if (credentialsFile != null && !Files.isReadable(Path.of(credentialsFile))) {
-            throw new SetupException("cannot read --archive-credentials " + credentialsFile);
+            throw new SetupException("cannot read the archive's keys in " + credentialsFile);
         }
         try {
             AwsCredentialsProvider provider = credentialsFile == null

@@ -1,5 +1,6 @@
 package tipfleet.storage.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -7,8 +8,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tipfleet.testing.ReservedPort;
 import tipfleet.testing.Signals;
 
@@ -37,6 +42,36 @@ public final class Minio implements AutoCloseable {
 
     public Path keys() {
         return folder.resolve("keys");
+    }
+
+    /** Makes a file of keys with which the server allows nothing but to get the bucket's objects. */
+    public Path readOnlyKeys() throws IOException {
+        String policy = """
+                {"Version": "2012-10-17", "Statement": [
+                  {"Effect": "Allow", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::%s/*"}]}""".formatted(BUCKET);
+        List<String> curl = new ArrayList<>(List.of("curl", "-sSk", "--noproxy", "*", "-m", "30"));
+        curl.addAll(List.of("--aws-sigv4", "aws:amz:us-east-1:sts", "--user", USER + ":" + PASSWORD));
+        curl.addAll(List.of("-d", "Action=AssumeRole&Version=2011-06-15&DurationSeconds=7200"));
+        curl.addAll(List.of("--data-urlencode", "Policy=" + policy, endpoint() + "/"));
+        String reply = new String(
+                new ProcessBuilder(curl)
+                        .redirectErrorStream(true)
+                        .start()
+                        .getInputStream()
+                        .readAllBytes(),
+                UTF_8);
+        return Files.writeString(
+                folder.resolve("read-only-keys"),
+                keys(element("AccessKeyId", reply), element("SecretAccessKey", reply)) + "aws_session_token = "
+                        + element("SessionToken", reply) + "\n");
+    }
+
+    private static String element(String name, String xml) throws IOException {
+        Matcher element = Pattern.compile("<" + name + ">([^<]+)<").matcher(xml);
+        if (!element.find()) {
+            throw new IOException("MinIO gave no " + name + ": " + xml);
+        }
+        return element.group(1);
     }
 
     public URI endpoint() {
