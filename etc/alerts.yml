@@ -170,6 +170,14 @@ groups:
         annotations:
           summary: The archive refuses to give an object, as it does one in cold storage; a replica's log names it.
 
+      - alert: TipfleetGatewayCannotReadArchive
+        # The second finds keys or a folder that give the marker but not the history.
+        expr: tipfleet_gateway_archive_trouble == 1 or sum without (need, outcome) (rate(tipfleet_gateway_needs_total{outcome="declined"}[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the archive, so its replicas do, and carry fewer queries. Check its --archive and keys."
+
       - alert: TipfleetReplicaTrouble
         expr: tipfleet_replica_import_trouble == 1 or tipfleet_replica_damaged_blocks > 0
         for: 5m

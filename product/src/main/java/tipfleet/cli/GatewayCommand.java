@@ -34,6 +34,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.gateway.Gateway;
+import tipfleet.serving.gateway.GatewayArchive;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
 import tipfleet.serving.gateway.TipProofs;
@@ -42,12 +43,15 @@ import tipfleet.serving.link.MergedPolls;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.upstream.Upstream;
 import tipfleet.serving.websocket.WebSocketUpgrade;
+import tipfleet.storage.archive.ArchiveLocation;
+import tipfleet.storage.archive.ObjectStore;
 
 @Command(
         name = "gateway",
         description = {
             "Run a load balancer, which hides refusing, dead and stalling replicas.",
-            "It keeps no state, so run as many as the traffic needs. It learns the replicas from the coordinator, unless --urls or --urls-file names them."
+            "It keeps no state, so run as many as the traffic needs. It learns the replicas from the coordinator, unless --urls or --urls-file names them.",
+            "With --archive it fetches old history for its replicas, which then carry far more queries. It only reads there, so give it keys that can do no more."
         })
 final class GatewayCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayCommand.class);
@@ -83,6 +87,9 @@ final class GatewayCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Clients' connections; further ones are refused.")
     private int connections;
+
+    @Mixin
+    private ArchiveOptions archive;
 
     @Mixin
     private ZoneOption zone;
@@ -139,6 +146,10 @@ final class GatewayCommand implements Callable<Integer> {
         }
         Seats seats = seats();
         Network network = network();
+        ObjectStore store = archive.given().map(ArchiveLocation::open).orElse(null);
+        if (store == null) {
+            LOG.info("this gateway has no --archive, so its replicas fetch old history by themselves");
+        }
         Lifecycle.run(() -> {
             Resources open = new Resources();
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
@@ -151,9 +162,17 @@ final class GatewayCommand implements Callable<Integer> {
             var extensions = new Gateway.Extensions(
                     (loop, fleet) -> node == null ? fleet : node.inFrontOf(fleet, loop),
                     List.of(new WebSocketUpgrade()));
+            GatewayArchive history = store == null ? null : open.add(new GatewayArchive(store, network.fleet()::id));
             AtomicBoolean rewinding = new AtomicBoolean();
             Gateway gateway = open.add(new Gateway(
-                    settings, network, TipProofs.of(polls, rewinding::get), extensions, group, hub, System::nanoTime));
+                    settings,
+                    network,
+                    TipProofs.of(polls, rewinding::get),
+                    extensions,
+                    history,
+                    group,
+                    hub,
+                    System::nanoTime));
             open.add(
                     list != null
                             ? follow(list, gateway)

@@ -230,8 +230,8 @@ public final class LocalFleet implements AutoCloseable {
         List<String> command = new ArrayList<>(Installation.command(role.toString(), role.toString()));
         if (role != Role.GATEWAY) {
             command.addAll(List.of("--id", id, "--data", data));
-            command.addAll(settings.archive().options());
         }
+        command.addAll(settings.archive().options());
         command.addAll(List.of(
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));

@@ -47,8 +47,9 @@ class AlertsIT {
                 List.of("tipfleet_certificate_expiry_timestamp_seconds", "tipfleet_follower_node_usable");
         assertThat(Files.readString(Installation.etc("dashboard.json"))).contains(elsewhere);
         elsewhere.forEach(unseen::remove);
-        try (LocalFleet fleet =
-                        LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1).with(Role.REPLICA, "--drills"));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1)
+                        .with(Role.REPLICA, "--drills")
+                        .withGateway());
                 ApiClient api = new ApiClient(fleet.credentials())) {
             // Some series exist only after a refusal, or while the tip waits: so ask too early, then stall most
             // imports.

@@ -53,6 +53,7 @@ class DeploymentIT {
         List<String> init = new ArrayList<>(List.of("init", "--dir", "cluster", "--feeds", "localhost:" + (PORT + 9)));
         init.add("--coordinators=stack_c0:%d,stack_c1:%d,stack_c2:%d".formatted(PORT, PORT + 3, PORT + 6));
         init.addAll(minio.location("fleet").options());
+        init.add("--gateway-archive-credentials=" + minio.readOnlyKeys());
         run(folder, init.toArray()).awaitExit(0);
 
         List<String> coordinators = List.of("coordinator-0", "coordinator-1", "coordinator-2");

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -36,15 +37,17 @@ public final class Hub implements AutoCloseable {
     private final Network network;
     private final LongSupplier clock;
     private final FairBudget largeAnswers = new FairBudget(ARRIVING_BYTES);
+    private final Meeter meeter;
     private final Future<?> sweeps;
     private @Nullable Shards shards;
 
-    Hub(EventLoop loop, Network network, TipProofs polls, LongSupplier clock) {
+    Hub(EventLoop loop, Network network, TipProofs polls, Function<Hub, Meeter> meeters, LongSupplier clock) {
         this.loop = loop;
         this.network = network;
         this.clock = clock;
         forwarder = new Forwarder(new Host(), polls, new SplittableRandom());
         replicas = new ReplicaSet(network.zone(), () -> forwarder.pool.summary().health(), clock);
+        meeter = meeters.apply(this);
         loop.execute(ShortSlices::forCallingThread);
         sweeps = loop.scheduleWithFixedDelay(
                 Lifecycle.orCrash(forwarder::sweep), 0, Forwarder.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
@@ -101,7 +104,7 @@ public final class Hub implements AutoCloseable {
 
         @Override
         public CallLink dial(Endpoint replica, Runnable heard) {
-            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard, Meeter.NONE);
+            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard, meeter);
         }
 
         @Override

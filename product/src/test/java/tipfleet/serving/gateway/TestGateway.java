@@ -70,7 +70,7 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 serveLost,
                 TrustedProxies.parse(List.of("127.0.0.8/30")));
         var extensions = new Gateway.Extensions((_, fleet) -> byOurClock(fleet), List.of(new WebSocketUpgrade()));
-        gateway = new Gateway(settings, network, this, extensions, loops, hub, clock);
+        gateway = new Gateway(settings, network, this, extensions, null, loops, hub, clock);
         if (replicas.length > 0) {
             gateway.setReplicas(List.of(replicas));
         }
