@@ -4,6 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import tipfleet.protocol.shard.Cells;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +71,29 @@ class GatewayIT {
             }
 
             awaitMetric(port, "load_ratio 1.0");
+        }
+    }
+
+    @Test
+    void coordinatorRaisesAnAlarmWhileOverTwelveGatewaysShareACell() throws Exception {
+        EventLoopGroup loop = Transport.eventLoops("gateways", 1);
+        try (LocalFleet fleet = start("ours", 1, settings -> settings);
+                ApiClient api = new ApiClient(fleet.credentials());
+                Resources gateways = new Resources()) {
+            Network network = Network.loopback(fleet.credentials());
+            Supplier<LoadLinks> reporting =
+                    () -> new LoadLinks(network, loop.next(), fleet.file().seats(), () -> 0, () -> 0, _ -> {});
+            Stream.generate(reporting).limit(Cells.MOST_GATEWAYS).forEach(gateways::add);
+            Callable<Boolean> alarmed = () -> api.get(api.uri(fleet.node("coordinator-0").endpoint(), "/v1/fleet"), FleetView.class, Child.PATIENCE).alarms().stream()
+                    .anyMatch(alarm -> alarm.code().equals("too_many_gateways"));
+
+            try (LoadLinks _ = reporting.get()) {
+                soon().until(alarmed);
+            }
+
+            soon().until(() -> !alarmed.call());
+        } finally {
+            Transport.stop(loop);
         }
     }
 

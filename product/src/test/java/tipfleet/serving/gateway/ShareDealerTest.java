@@ -54,6 +54,27 @@ class ShareDealerTest {
         sizes.forEach((cell, size) -> assertThat(cellLoads[cell] / size / mean).isCloseTo(1, within(0.07)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, 96, 1", "400, 97, 1", "400, 200, 1", "400, 200, 4", "50, 40, 10"})
+    void aReplicaLiesInAboutTwelveSlicesHoweverManyGatewaysShareItsCell(int replicas, int gateways, int mostOverLeast) {
+        Random random = new Random(gateways);
+        List<GatewayLoad> reports = IntStream.range(0, gateways)
+                .mapToObj(id -> new GatewayLoad(id, random.nextLong(1000, 1000L * mostOverLeast + 1), null))
+                .toList();
+        GatewayLoads loads = new GatewayLoads();
+        reports.forEach(report -> loads.report(report, 0));
+        Roster roster = roster(ids(replicas));
+
+        Map<String, Long> loadedLinks = reports.stream()
+                .map(report -> dealer.deal(roster, loads.report(report, 0), Health.WELL, 0))
+                .flatMap(share -> ids(replicas).stream()
+                        .filter(id -> share.cellParts().get(share.owners().cellOf(id)) > 0
+                                && !share.leftToOthers().contains(id)))
+                .collect(groupingBy(id -> id, counting()));
+
+        assertThat(loadedLinks).hasSize(replicas).allSatisfy((_, links) -> assertThat(links).isBetween(8L, 16L));
+    }
+
     @Test
     void oneOfSixteenGatewaysLinksToTwoCellsWhichHaveTwoOwnersOfEveryShard() {
         FleetShare share = deal(ids(400), Health.WELL, 0);

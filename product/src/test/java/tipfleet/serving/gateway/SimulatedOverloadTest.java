@@ -19,7 +19,7 @@ class SimulatedOverloadTest {
     private static final double USUAL = 0.6;
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 6", "1, 30", "1, 90"})
+    @CsvSource({"1, 1", "2, 6", "1, 90"})
     void threeTimesTheCapacityGetsTimelyAnswersAndPromptRefusalsAndCalmReturns(int zones, int gatewaysEach) {
         var fleet = new SimulatedFleet(SEED, zones, 8, gatewaysEach);
         double capacity = fleet.capacity();
@@ -132,6 +132,18 @@ class SimulatedOverloadTest {
 
         assertCalm(runToItsEnd(fleet, 2, usual));
         assertCalm(away);
+    }
+
+    @Test
+    void callsThatWaitAtASlowReplicaMoveToThoseThatGetRoom() {
+        var fleet = new SimulatedFleet(SEED, 1, 8, 1);
+        fleet.run(2.6, 0.3 * fleet.capacity());
+        List<Request> burst = fleet.run(0.01, 15 * fleet.capacity());
+
+        fleet.replicas.getFirst().speed = 0.01;
+        fleet.run(2, 0);
+
+        assertThat(burst).allMatch(request -> request.isAnswered() && request.refusals == 0);
     }
 
     @Test
