@@ -5,21 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.Callable;
-import java.util.function.Supplier;
-import tipfleet.protocol.shard.Cells;
-import tipfleet.runtime.control.FleetView;
-import tipfleet.runtime.control.LoadLinks;
-import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.Network;
-import tipfleet.runtime.net.Transport;
-import tipfleet.runtime.os.Resources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
@@ -31,6 +24,13 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.protocol.shard.Cells;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.blockjson.BlockJson;
@@ -84,7 +84,10 @@ class GatewayIT {
             Supplier<LoadLinks> reporting =
                     () -> new LoadLinks(network, loop.next(), fleet.file().seats(), () -> 0, () -> 0, _ -> {});
             Stream.generate(reporting).limit(Cells.MOST_GATEWAYS).forEach(gateways::add);
-            Callable<Boolean> alarmed = () -> api.get(api.uri(fleet.node("coordinator-0").endpoint(), "/v1/fleet"), FleetView.class, Child.PATIENCE).alarms().stream()
+            Callable<Boolean> alarmed = () -> api
+                    .get(api.uri(fleet.node("coordinator-0").endpoint(), "/v1/fleet"), FleetView.class, Child.PATIENCE)
+                    .alarms()
+                    .stream()
                     .anyMatch(alarm -> alarm.code().equals("too_many_gateways"));
 
             try (LoadLinks _ = reporting.get()) {

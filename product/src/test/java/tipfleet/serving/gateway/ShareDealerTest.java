@@ -72,7 +72,9 @@ class ShareDealerTest {
                                 && !share.leftToOthers().contains(id)))
                 .collect(groupingBy(id -> id, counting()));
 
-        assertThat(loadedLinks).hasSize(replicas).allSatisfy((_, links) -> assertThat(links).isBetween(8L, 16L));
+        assertThat(loadedLinks)
+                .hasSize(replicas)
+                .allSatisfy((_, links) -> assertThat(links).isBetween(8L, 16L));
     }
 
     @Test
