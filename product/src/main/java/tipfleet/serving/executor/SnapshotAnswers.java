@@ -120,7 +120,8 @@ final class SnapshotAnswers {
 
     /** @param borrowed whether the body is the loop's, which the next run reuses */
     void deliver(Call call, Admitted admitted, Recipient recipient, Attempt.Answered answered, boolean borrowed) {
-        if (isWorthCaching(call.route())) {
+        // An error that depends on time names no block, and the cache would give it the tip's name (P1).
+        if (answered.tip() != null && isWorthCaching(call.route())) {
             cache.offer(admitted, AnswerKey.of((Route.Query<?>) call.route()), answered.answer());
         }
         if (borrowed) {

@@ -101,10 +101,7 @@ final class ThreadRun extends ReadMeter {
      */
     boolean start(Admitted pin, Consumer<Attempt> ended) {
         boolean queued = workers.offer(call.client(), call.body().length(), () -> {
-            Attempt attempt;
-            try (pin) {
-                attempt = run(pin);
-            }
+            Attempt attempt = runAndClose(pin);
             Loops.offer(loop, () -> ended.accept(attempt));
         });
         if (!queued) {
@@ -156,6 +153,15 @@ final class ThreadRun extends ReadMeter {
             LockSupport.parkNanos(delayNanos);
         }
         historyWait.movedOn();
+    }
+
+    private Attempt runAndClose(Admitted pin) {
+        try (pin) {
+            return run(pin);
+        } catch (OutOfMemoryError | StackOverflowError e) {
+            // The loop must hear that the run has ended, or it would take the disk for hung.
+            return new Attempt.Failed(source.metrics.failed(e));
+        }
     }
 
     private Attempt run(Admitted pin) {

@@ -32,6 +32,7 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.ColdReadException;
 import tipfleet.runtime.os.PageCache;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.CallDeadline;
@@ -43,6 +44,7 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;
 import tipfleet.serving.api.TurnTime;
 import tipfleet.serving.http.TestServer;
+import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.search.HeldNeeds;
 import tipfleet.storage.search.Need;
@@ -273,6 +275,29 @@ class SuspensionTest {
 
         assertThat(first.outcome()).isEqualTo(expected);
         assertThat(suspended.outcome()).startsWith("200");
+    }
+
+    @Test
+    void aPageThatRanOutOfTimeIsNotCachedAsTheTipsAnswer() {
+        String history = "/v1/accounts/" + BOB + "/transactions";
+        replica.snapshot.failure = new OutOfTimeException(null);
+        for (int miss = 0; miss < 3; miss++) {
+            assertThat(ask(history).outcome()).contains("too_slow");
+        }
+
+        replica.snapshot.failure = null;
+
+        assertThat(ask(history).outcome()).startsWith("200");
+    }
+
+    @Test
+    void aThreadThatRunsOutOfMemoryRefusesItsCallAtOnce() {
+        replica.snapshot.onDisk = true;
+        replica.snapshot.duringRead = () -> {
+            throw new OutOfMemoryError("planted");
+        };
+
+        assertThat(ask(OLD).outcome()).isEqualTo(Refusals.FAILED.code());
     }
 
     private Caller ask(String target) {
