@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.build.BulkBuilder;
-import tipfleet.storage.parts.ArchiveTurns.Work;
+import tipfleet.storage.build.BulkBuilder.Work;
 
 /** The threads on which an import computes. Whatever only waits for the archive has a virtual thread. */
 final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {

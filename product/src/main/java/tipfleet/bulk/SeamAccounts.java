@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
@@ -19,7 +18,6 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.Fields;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
@@ -39,7 +37,7 @@ final class SeamAccounts {
 
     SeamAccounts(ObjectStore archive, Catalog imported) {
         this.archive = archive;
-        archived = new ArchivedRuns(archive, new LongAdder(), new ArchiveTurns(() -> false));
+        archived = new ArchivedRuns(archive);
         shards = imported.shards();
         balances = imported.runs(Indexes.BALANCES);
     }

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -34,7 +33,6 @@ import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.MergeRule;
 import tipfleet.storage.parity.ProtectedBlocks;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
@@ -58,9 +56,15 @@ public final class BulkBuilder {
 
     private static final long JOINED_BYTES = 128 << 20;
 
+    /** A job that keeps a core busy. */
+    @FunctionalInterface
+    public interface Work<T> {
+        T run() throws IOException;
+    }
+
     /** Runs a job on a platform thread, once a core is free. */
     public interface Cores {
-        <T> T compute(ArchiveTurns.Work<T> job) throws IOException;
+        <T> T compute(Work<T> job) throws IOException;
     }
 
     private final RunPolicy policy;
@@ -81,7 +85,7 @@ public final class BulkBuilder {
         this.shards = shards;
         this.archive = archive;
         this.scratch = scratch;
-        archived = new ArchivedRuns(archive, new LongAdder(), new ArchiveTurns(() -> false));
+        archived = new ArchivedRuns(archive);
         DiskBudget budget = new DiskBudget(Long.MAX_VALUE / 2, scratch.toFile()::getUsableSpace);
         LocalRuns none = new LocalRuns(scratch.resolve("runs"), 1, policy.indexes());
         Retention retention = new Retention(

@@ -7,7 +7,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -20,7 +19,6 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.HeightRange;
@@ -60,7 +58,7 @@ public final class ArchivedLog {
         forgotten = LogPage.firstRemembered(chain);
         pages = new LogPages(archive, chain);
         catalogs = new ArchivedCatalogs(archive, chain);
-        runs = new ArchivedRuns(archive, new LongAdder(), new ArchiveTurns(() -> false));
+        runs = new ArchivedRuns(archive);
     }
 
     /** Some consecutive entries that begin with that one. There are none only if the log is no longer. */

@@ -3,7 +3,6 @@ package tipfleet.storage.catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.Settled;
@@ -11,7 +10,6 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
@@ -25,7 +23,7 @@ interface RecordedEntries {
     List<Settled> in(Part part, Shards shards) throws IOException;
 
     static RecordedEntries inArchive(ObjectStore archive) {
-        ArchivedRuns runs = new ArchivedRuns(archive, new LongAdder(), new ArchiveTurns(() -> false));
+        ArchivedRuns runs = new ArchivedRuns(archive);
         return (part, shards) -> {
             List<Settled> found = new ArrayList<>();
             runs.readEither(part, shards, reader -> found.addAll(reader.settled()));

@@ -38,7 +38,6 @@ import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartFiles;
@@ -167,7 +166,7 @@ class NeedMeeterTest {
 
     @Test
     void anOutageMakesAReplicaSuspectNoPart() {
-        var runs = new ArchivedRuns(bucket, reads, new ArchiveTurns(() -> false));
+        var runs = new ArchivedRuns(bucket);
         NeedSource own = NeedMeeter.ofReplica(PeerSearch.NONE, () -> Duties.UNKNOWN, runs, bucket, reads);
         bucket.setAway(true);
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.index.Indexes;
@@ -16,7 +15,7 @@ import tipfleet.storage.run.SortedRun;
 
 class ArchivedRunsTest {
     private final FakeObjectStore bucket = new FakeObjectStore();
-    private final ArchivedRuns runs = new ArchivedRuns(bucket, new LongAdder(), new ArchiveTurns(() -> false));
+    private final ArchivedRuns runs = new ArchivedRuns(bucket);
 
     @Test
     void aLargeBasesPartsLieAmongThoseOfTheLastAndAreStillFoundAndDeletedAsOneRun() throws IOException {

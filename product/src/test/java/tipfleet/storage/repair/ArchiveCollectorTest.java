@@ -21,7 +21,6 @@ import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
@@ -52,7 +51,7 @@ class ArchiveCollectorTest {
         var nanos = new AtomicLong();
         var collector = new ArchiveCollector(
                 countingListed(bucket, listed),
-                new ArchivedRuns(bucket, new LongAdder(), new ArchiveTurns(() -> false)),
+                new ArchivedRuns(bucket),
                 catalogs,
                 new HistoryTiming(nanos::get, GRACE, GRACE, false),
                 new HistoryCounters());

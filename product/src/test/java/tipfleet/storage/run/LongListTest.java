@@ -1,15 +1,14 @@
 package tipfleet.storage.run;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,11 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.storage.archive.Deadline;
-import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
-import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.parts.PartSearches;
+import tipfleet.storage.run.PartFiles.Keyed;
 
 /** One account has a transaction in each block of a run that only the archive has. */
 class LongListTest {
@@ -33,25 +31,17 @@ class LongListTest {
     private static final Part PART = new Part(new SortedRun(Indexes.HISTORY, 0, BLOCKS - 1, 7, 0), 0);
     private static final Address BUSY = new Address(1, 2, 3);
 
-    private final FakeObjectStore bucket = new FakeObjectStore();
+    private final PartSearches searches = new PartSearches(1 << 20);
     private final LongAdder reads = new LongAdder();
-    private final ArchivedRuns runs = new ArchivedRuns(bucket, reads, new ArchiveTurns(() -> false));
+    private byte[] file;
 
     @BeforeEach
-    void upload(@TempDir Path folder) throws IOException {
-        Path path = folder.resolve("part");
-        try (SortBuffer buffer = new SortBuffer(List.of(PART), SHARDS);
-                FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-            byte[] key = BUSY.toBytes();
-            for (int height = 0; height < BLOCKS; height++) {
-                byte[] value = valueAt(height);
-                buffer.add(buffer.bucket(key, 0), key, 0, height, 0, value.length)
-                        .put(value);
-            }
-            new CompactionFilter(RunPolicy.DEFAULT, null)
-                    .write(Indexes.HISTORY, buffer.sorted(PART), PartWriter.open(PART, SHARDS, file, _ -> {}));
-        }
-        bucket.put(ArchivedRuns.key(PART), Files.readAllBytes(path), ArchivedRuns.TIMEOUT);
+    void write(@TempDir Path folder) throws IOException {
+        List<Keyed> entries = IntStream.range(0, BLOCKS)
+                .mapToObj(height ->
+                        new Keyed(RunKey.of(SHARDS, BUSY), new RunEntry(height, 0, Bytes.wrap(valueAt(height)))))
+                .toList();
+        file = PartFiles.of(PART.run(), SHARDS, entries, folder);
     }
 
     /** The reads share 0.85 s. */
@@ -73,11 +63,18 @@ class LongListTest {
     }
 
     private List<RunEntry> find(ScanRange range) throws IOException {
-        return runs.find(
-                PART,
-                SHARDS,
-                new Search(Indexes.HISTORY, RunKey.of(SHARDS, BUSY), range),
-                Deadline.after(ArchivedRuns.TIMEOUT).nanos());
+        Search search = new Search(Indexes.HISTORY, RunKey.of(SHARDS, BUSY), range);
+        return Parallel.await(searches.search(PART, SHARDS, this::read, reader -> {
+            List<RunEntry> found = new ArrayList<>();
+            reader.find(search, found);
+            return found;
+        }));
+    }
+
+    private CompletableFuture<byte[]> read(long position, int length) {
+        reads.increment();
+        return CompletableFuture.completedFuture(
+                Arrays.copyOfRange(file, (int) position, (int) Math.min(file.length, position + length)));
     }
 
     /** A run keeps the newest transactions whole, and pointers to the rest. */

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +27,6 @@ import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
@@ -88,7 +86,7 @@ class HistorySearchTest {
     private static HistorySearch search(Path folder, NeedSource source, boolean outgrown) throws IOException {
         return new HistorySearch(
                 new LocalRuns(folder, 8, Indexes.STANDARD),
-                new ArchivedRuns(new FakeObjectStore(), new LongAdder(), new ArchiveTurns(() -> false)),
+                new ArchivedRuns(new FakeObjectStore()),
                 catalogs(),
                 HistoryTiming.DEFAULT,
                 source,

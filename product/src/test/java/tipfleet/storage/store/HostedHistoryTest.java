@@ -21,7 +21,6 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.shard.HistoryHosts;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.needs.NeedMeeter;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.search.HistoryUnavailableException;
 
@@ -102,7 +101,7 @@ class HostedHistoryTest {
         var reader = new ArchivedBlockBytes(NeedMeeter.ofReplica(
                 (_, search) -> CompletableFuture.completedFuture(host.search(search)),
                 () -> duties,
-                new ArchivedRuns(fleet.archive, new LongAdder(), new ArchiveTurns(() -> false)),
+                new ArchivedRuns(fleet.archive),
                 fleet.archive,
                 new LongAdder()));
         assertThat(firstBytes(reader, old)).containsOnly(0);

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +29,6 @@ import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.index.Indexes;
-import tipfleet.storage.parts.ArchiveTurns;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Gap;
@@ -87,7 +85,7 @@ class StoreRewindTest {
 
         List<Settled> recorded = new ArrayList<>();
         Catalog catalog = fleet.catalog();
-        var runs = new ArchivedRuns(fleet.bucket, new LongAdder(), new ArchiveTurns(() -> false));
+        var runs = new ArchivedRuns(fleet.bucket);
         for (SizedRun each : catalog.runs(Indexes.BLOCKS)) {
             runs.readEither(new Part(each.run(), 0), catalog.shards(), reader -> recorded.addAll(reader.settled()));
         }
