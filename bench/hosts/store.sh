@@ -36,7 +36,8 @@ run_store() {
 serve_past() {
   await_bucket
   ((index == 1)) || door=${stores[1]} await_archive
-  BUILT=1 "$home/bench/aged" --days "$days" --block-size "$block_size" --seed "$seed" --bind "$listen" --serve "$aged_port" "${bucket[@]}"
+  BUILT=1 "$home/bench/aged" --days "$days" --block-size "$block_size" --seed "$seed" --bind "$listen" --serve "$aged_port" \
+    --prepare --reads-per-prefix $((reads_per_prefix / (${#stores[@]} - 1))) "${aged_options[@]}" "${bucket[@]}"
 }
 
 archive_requests() { curl -sf -m 5 "http://$door:$aged_port/requests"; }

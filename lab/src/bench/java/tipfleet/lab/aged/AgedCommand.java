@@ -16,6 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.cli.ArchiveOptions;
 import tipfleet.cli.SizeConverter;
+import tipfleet.lab.fleet.BucketHabits;
 import tipfleet.lab.fleet.S3Server;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.protocol.shard.Owners;
@@ -78,8 +79,33 @@ final class AgedCommand implements Callable<Integer> {
             names = "--delay",
             paramLabel = "TIME",
             defaultValue = "25ms",
-            description = "The least that a request to the archive takes.")
+            description = "The median time for a request to the archive.")
     private Duration delay;
+
+    @Option(
+            names = "--delay-p99",
+            paramLabel = "TIME",
+            description = "Makes that time log-normal, with this p99. 100ms is like a large store.")
+    private Duration delayP99;
+
+    @Option(
+            names = "--reads-per-prefix",
+            paramLabel = "N",
+            description =
+                    "Beyond so many a second, reads of one folder get SlowDown. Amazon allows 5500; divide that among several servers. 0 is no limit.")
+    private int readsPerPrefix;
+
+    @Option(
+            names = "--prefix-length",
+            paramLabel = "N",
+            description = "Keys that begin with the same N characters share that limit too. 0 is like a new bucket.")
+    private Integer prefixLength;
+
+    @Option(
+            names = "--stray-errors",
+            paramLabel = "SHARE",
+            description = "Such a share of requests, as in 0.001, gets 500, 502 or 503, or its answer breaks off.")
+    private double strayShare;
 
     @Option(names = "--replicas", paramLabel = "N", description = "The size of the fleet that is sampled; at least 8.")
     private int replicas = 400;
@@ -112,6 +138,12 @@ final class AgedCommand implements Callable<Integer> {
     private Integer port;
 
     @Option(
+            names = "--prepare",
+            description =
+                    "Lay out the base of histories before serving, and not at each part's first read. A year of 25MB blocks takes a minute of a core.")
+    private boolean prepare;
+
+    @Option(
             names = "--bind",
             paramLabel = "ADDRESS",
             description = "Where to serve. Whoever reaches it may read and write.")
@@ -139,13 +171,19 @@ final class AgedCommand implements Callable<Integer> {
         if (2L * Long.BYTES * settings.accounts() > Runtime.getRuntime().maxMemory()) {
             throw new SetupException("each account takes 16 bytes of the heap; give it more, as with HEAP=8g");
         }
+        BucketHabits habits = SetupException.validated(() -> new BucketHabits(
+                delay,
+                Objects.requireNonNullElse(delayP99, delay),
+                readsPerPrefix,
+                Objects.requireNonNullElse(prefixLength, BucketHabits.WHOLE_FOLDER),
+                strayShare));
         ComputedHistory history = SetupException.validated(
                 () -> new ComputedHistory(settings, RunPolicy.DEFAULT, realBytes / blockBytes, mergedLevel));
         describe(history);
         if (port == null) {
-            measure(history);
+            measure(history, habits);
         } else {
-            serve(history);
+            serve(history, habits);
         }
         return 0;
     }
@@ -180,19 +218,22 @@ final class AgedCommand implements Callable<Integer> {
                         catalog.runs(kind).size()));
     }
 
-    private void serve(ComputedHistory history) throws IOException, InterruptedException {
+    private void serve(ComputedHistory history, BucketHabits habits) throws IOException, InterruptedException {
         try (var archive = new ComputedArchive(history, written.required().open())) {
+            if (prepare) {
+                history.prepare();
+            }
             archive.found();
             try (var server =
                     new S3Server(archive, () -> archive.requests().toString(), new InetSocketAddress(address, port))) {
-                server.setDelay(delay);
+                server.setHabits(habits);
                 System.out.println("Serving --archive s3://" + S3Server.BUCKET + " --archive-endpoint " + server.url());
                 Thread.currentThread().join();
             }
         }
     }
 
-    private void measure(ComputedHistory history) throws Exception {
+    private void measure(ComputedHistory history, BucketHabits habits) throws Exception {
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
             Path folder = Files.createTempDirectory("tipfleet-aged-");
@@ -239,7 +280,7 @@ final class AgedCommand implements Callable<Integer> {
             fleet.firstOwner()
                     .idleShares(IDLE_TIME)
                     .forEach((task, share) -> System.out.printf(Locale.ROOT, "  %-10s %.3f%n", task, 100 * share));
-            server.setDelay(delay);
+            server.setHabits(habits);
             long refusals = measurement.refusals(MIX_TIME);
             warm.subList(warm.size() - 4, warm.size())
                     .forEach(cost -> System.out.printf(Locale.ROOT, "%s: %.3f%n", cost.kind(), cost.reads()));

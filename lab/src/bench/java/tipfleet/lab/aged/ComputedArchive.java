@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.coordinator.node.FirstRecord;
+import tipfleet.lab.fleet.S3Server;
 import tipfleet.lab.synthetic.PastPoints;
 import tipfleet.lab.synthetic.SyntheticLedger;
 import tipfleet.lab.synthetic.SyntheticName;
@@ -39,9 +40,12 @@ import tipfleet.storage.repair.ParityBackfill;
  * An archive of any age: a {@link ComputedHistory}, under a real store that takes whatever a fleet writes. It keeps no state but its
  * counts, so any number of processes may serve one archive. Computed objects cannot be changed or deleted.
  */
-final class ComputedArchive implements ObjectStore {
+final class ComputedArchive implements ObjectStore, S3Server.Immediate {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int CHECKED_PIECE_BYTES = 1 << 20;
+
+    /** A query's reads are shorter, and a scrub's or a merge's longer. */
+    private static final int LONGEST_IMMEDIATE_BYTES = 128 << 10;
 
     private final ComputedHistory history;
     private final ObjectStore written;
@@ -98,6 +102,18 @@ final class ComputedArchive implements ObjectStore {
         requests.add(RequestCounts.READ, key);
         Optional<byte[]> computed = compute(key, offset, length);
         return computed.isPresent() ? computed : written.get(key, offset, length, timeout);
+    }
+
+    @Override
+    public Optional<byte[]> getAtOnce(String key, long offset, int length) {
+        if (length > LONGEST_IMMEDIATE_BYTES
+                || (key.startsWith(ArchiveKeys.BLOCKS) && offset % CHECKED_PIECE_BYTES == 0)) {
+            return Optional.empty();
+        }
+        return history.fileAtHand(key).map(file -> {
+            requests.add(RequestCounts.READ, key);
+            return file.read(offset, length);
+        });
     }
 
     @Override

@@ -6,8 +6,10 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +21,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.blockfile.ComputedBlocks;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parity.ComputedParity;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Catalog;
@@ -39,8 +42,11 @@ final class ComputedHistory {
     volatile Catalog catalog;
 
     private final NavigableMap<String, SizedRun> byFolder = new ConcurrentSkipListMap<>();
+    private final Map<String, SizedRun> runOfFolder = new ConcurrentHashMap<>();
+
+    /** A year's base of histories takes 1 GB of it. */
     private final Cache<Part, ComputedFile> files = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 2)
             .weigher((Part _, ComputedFile file) -> ComputedParts.memoryBytes(file))
             .build();
 
@@ -63,6 +69,12 @@ final class ComputedHistory {
     void seal(List<SizedRun> merged) {
         catalog = catalog.with(merged);
         catalog.runs().forEach(each -> ArchivedRuns.folders(each.run()).forEach(folder -> byFolder.put(folder, each)));
+        runOfFolder.putAll(byFolder);
+    }
+
+    void prepare() {
+        catalog.runs(Indexes.HISTORY.base())
+                .forEach(base -> base.run().parts().parallel().forEach(part -> files.get(part, parts::file)));
     }
 
     /** The height of the block whose file has that key. */
@@ -76,16 +88,29 @@ final class ComputedHistory {
     }
 
     Optional<ComputedFile> file(String key) {
-        return part(key).or(() -> height(key).map(blocks::file)).or(() -> parity.file(key));
+        return part(key)
+                .map(part -> isHashed(part) ? parts.file(part) : files.get(part, parts::file))
+                .or(() -> height(key).map(blocks::file))
+                .or(() -> parity.file(key));
     }
 
-    private Optional<ComputedFile> part(String key) {
+    /** The same, if it needs no work before it can be read. */
+    Optional<ComputedFile> fileAtHand(String key) {
+        return key.startsWith(ArchiveKeys.BLOCKS)
+                ? height(key).filter(blocks::isComputed).map(blocks::file)
+                : part(key).map(part -> isHashed(part) ? parts.file(part) : files.getIfPresent(part));
+    }
+
+    private static boolean isHashed(Part part) {
+        return part.run().format().isHashed();
+    }
+
+    private Optional<Part> part(String key) {
         int nameAt = key.lastIndexOf('/') + 1;
         String name = key.substring(nameAt);
-        return Optional.ofNullable(byFolder.get(key.substring(0, nameAt)))
+        return Optional.ofNullable(runOfFolder.get(key.substring(0, nameAt)))
                 .map(sized -> new Part(sized.run(), HexFormat.fromHexDigits(ArchiveKeys.original(name))))
-                .filter(part -> part.index() < part.run().partCount())
-                .map(part -> files.get(part, parts::file));
+                .filter(part -> part.index() < part.run().partCount());
     }
 
     /** The parts whose keys have that prefix and sort after that one, in order. The stream is lazy. */

@@ -86,7 +86,8 @@ final class ServedReadsBenchmark {
             LockSupport.parkNanos(dueNanos - System.nanoTime());
             Range range = ranges.get((first + i) % ranges.size());
             long deadline = Deadline.after(PATIENCE).nanos();
-            var _ = store.read(new RangeRead(range.key(), range.offset(), range.length(), CurrentClient.get(), deadline))
+            var _ = store.read(
+                            new RangeRead(range.key(), range.offset(), range.length(), CurrentClient.get(), deadline))
                     .whenComplete((bytes, failure) -> {
                         waits[number] = System.nanoTime() - dueNanos;
                         failed.add(failure == null && bytes.isPresent() ? 0 : 1);
@@ -112,8 +113,8 @@ final class ServedReadsBenchmark {
 
     /** For each old transaction, an absent hash and half a first page of history, whose directory is not cached. */
     private static final class Mix {
-        private final LedgerSettings settings = LedgerSettings.of(1, 25_000_000, Duration.ofSeconds(2))
-                .withPastBlocks(365 * 43_200);
+        private final LedgerSettings settings =
+                LedgerSettings.of(1, 25_000_000, Duration.ofSeconds(2)).withPastBlocks(365 * 43_200);
         private final ComputedHistory history = new ComputedHistory(settings, RunPolicy.DEFAULT, 0, Integer.MAX_VALUE);
         private final Shards shards = new PastPoints(settings).shards();
         private final Derived derived = new Derived(settings);
@@ -123,7 +124,9 @@ final class ServedReadsBenchmark {
         List<String> reads() throws IOException {
             while (reads.size() < READS) {
                 for (int i = 0; i < 4; i++) {
-                    search(Indexes.TRANSACTIONS, RunKey.of(shards, new Hash(random.nextLong(), random.nextLong(), 0, 0)));
+                    search(
+                            Indexes.TRANSACTIONS,
+                            RunKey.of(shards, new Hash(random.nextLong(), random.nextLong(), 0, 0)));
                 }
                 for (int i = 0; i < 2; i++) {
                     BlockInfo block = history.blocks

@@ -3,8 +3,6 @@ package tipfleet.storage.run;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -16,7 +14,6 @@ import tipfleet.storage.blockfile.Fields;
 final class ComputedListPart implements ComputedFile {
     private static final int PAGE_ENTRIES = 24;
     private static final int PAGE_BYTES = 3500;
-    private static final int PAGE_MEMORY_BYTES = 32;
 
     /** Where a page begins, in the file and among the entries. */
     private record Page(int position, int key, int entry) {}
@@ -25,9 +22,11 @@ final class ComputedListPart implements ComputedFile {
     private final Shards shards;
     private final long[] keys;
     private final LongFunction<KeyEntries> entries;
-    /** The last is only the end of the one before it. */
-    private final List<Page> pages = new ArrayList<>();
+    /** The fields of each {@link Page}. A year has 45 million, which as objects would hold up the collector. The last only ends the one before it. */
+    private final int[] pagePositions;
 
+    private final int[] pageKeys;
+    private final int[] pageEntries;
     private final PartLayout layout;
 
     /** The keys are numbers that {@code entries} takes, in the order of their points. */
@@ -37,7 +36,8 @@ final class ComputedListPart implements ComputedFile {
         this.keys = keys;
         this.entries = entries;
         RunFormat format = part.run().format();
-        int end = findPages(format);
+        List<Page> pages = new ArrayList<>();
+        int end = findPages(format, pages);
         layout = new PartLayout(
                 Shards.mix(part.run().mark(), part.index()),
                 Math.ceilDiv(end, PartLayout.FILTER_BLOCK_BYTES) * PartLayout.FILTER_BLOCK_BYTES,
@@ -45,15 +45,18 @@ final class ComputedListPart implements ComputedFile {
                 pages.size(),
                 format.frontEntries());
         pages.add(new Page(end, keys.length, 0));
+        pagePositions = pages.stream().mapToInt(Page::position).toArray();
+        pageKeys = pages.stream().mapToInt(Page::key).toArray();
+        pageEntries = pages.stream().mapToInt(Page::entry).toArray();
     }
 
     int memoryBytes() {
-        return Long.BYTES * keys.length + PAGE_MEMORY_BYTES * pages.size();
+        return Long.BYTES * keys.length + 3 * Integer.BYTES * pagePositions.length;
     }
 
     @Override
     public long size() {
-        return layout.directoryEntryAt(Math.max(pages.size(), layout.frontEntries()));
+        return layout.directoryEntryAt(Math.max(pagePositions.length, layout.frontEntries()));
     }
 
     @Override
@@ -61,11 +64,10 @@ final class ComputedListPart implements ComputedFile {
         long filterEnd = layout.filterBlockAt(layout.filterBlocks());
         if (position < PartLayout.HEADER_BYTES) {
             return new Piece(0, layout.header(part, shards));
-        } else if (position < pages.getFirst().position()) {
+        } else if (position < pagePositions[0]) {
             return directoryEntry((int) (position - PartLayout.HEADER_BYTES) / PartLayout.DIRECTORY_ENTRY_BYTES);
-        } else if (position < pages.getLast().position()) {
-            int found = Collections.binarySearch(
-                    pages, new Page((int) position, 0, 0), Comparator.comparingInt(Page::position));
+        } else if (position < pagePositions[pagePositions.length - 1]) {
+            int found = Arrays.binarySearch(pagePositions, (int) position);
             return page(found < 0 ? ~found - 1 : found);
         } else if (position < layout.filterAt()) {
             return new Piece(position, ByteBuffer.allocate((int) (layout.filterAt() - position)));
@@ -75,27 +77,29 @@ final class ComputedListPart implements ComputedFile {
         return directoryEntry(layout.frontEntries() + (int) (position - filterEnd) / PartLayout.DIRECTORY_ENTRY_BYTES);
     }
 
-    private int findPages(RunFormat format) {
+    private int findPages(RunFormat format, List<Page> pages) {
         int mostEntries = format.isFiltered() ? PAGE_ENTRIES : Integer.MAX_VALUE;
         int fullBytes = format.isFiltered() ? PAGE_BYTES : PartLayout.UNFILTERED_PAGE_BYTES;
         int position = format.frontBytes();
         int inPage = 0;
         for (int key = 0; key < keys.length; key++) {
             KeyEntries of = entries.apply(keys[key]);
-            for (int entry = 0; entry < of.count(); entry++) {
+            for (int entry = 0; entry < of.count(); ) {
                 if (inPage == 0) {
                     pages.add(new Page(position, key, entry));
                 }
+                position += entry == 0 || inPage == 0 ? part.run().kind().keyBytes() : 0;
                 int valueLength = of.valueLength(entry);
-                position = Math.addExact(
-                        position,
-                        Fields.varintSize(2L * valueLength)
-                                + (entry == 0 || inPage == 0 ? part.run().kind().keyBytes() : 0)
-                                + Fields.varintSize(
-                                        of.height(entry) - part.run().first())
-                                + Fields.varintSize(of.index(entry) + 1L)
-                                + valueLength);
-                if (++inPage == mostEntries || position - pages.getLast().position() >= fullBytes) {
+                int bytes = Fields.varintSize(2L * valueLength)
+                        + Fields.varintSize(of.height(entry) - part.run().first())
+                        + Fields.varintSize(of.index(entry) + 1L)
+                        + valueLength;
+                int room = pages.getLast().position() + fullBytes - position;
+                int taken = Math.clamp(Math.ceilDiv(room, bytes), 1, Math.min(of.alike(entry), mostEntries - inPage));
+                position = Math.addExact(position, taken * bytes);
+                entry += taken;
+                inPage += taken;
+                if (inPage == mostEntries || position - pages.getLast().position() >= fullBytes) {
                     position += Integer.BYTES;
                     inPage = 0;
                 }
@@ -104,9 +108,13 @@ final class ComputedListPart implements ComputedFile {
         return position + (inPage > 0 ? Integer.BYTES : 0);
     }
 
+    private Page start(int number) {
+        return new Page(pagePositions[number], pageKeys[number], pageEntries[number]);
+    }
+
     private Piece page(int number) {
-        Page start = pages.get(number);
-        ByteBuffer out = ByteBuffer.allocate(pages.get(number + 1).position() - start.position());
+        Page start = start(number);
+        ByteBuffer out = ByteBuffer.allocate(pagePositions[number + 1] - start.position());
         for (int key = start.key(), from = start.entry(); out.remaining() > Integer.BYTES; key++, from = 0) {
             KeyEntries of = entries.apply(keys[key]);
             for (int entry = from; entry < of.count() && out.remaining() > Integer.BYTES; entry++) {
@@ -156,11 +164,11 @@ final class ComputedListPart implements ComputedFile {
 
     private Piece directoryEntry(int number) {
         ByteBuffer out = ByteBuffer.allocate(PartLayout.DIRECTORY_ENTRY_BYTES);
-        if (number < pages.size()) {
-            Page page = pages.get(number);
-            boolean isEnd = page.key() == keys.length;
-            long point = isEnd ? -1 : entries.apply(keys[page.key()]).point();
-            long height = isEnd ? -1 : entries.apply(keys[page.key()]).height(page.entry());
+        if (number < pagePositions.length) {
+            Page page = start(number);
+            KeyEntries first = page.key() == keys.length ? null : entries.apply(keys[page.key()]);
+            long point = first == null ? -1 : first.point();
+            long height = first == null ? -1 : first.height(page.entry());
             out.putLong(point)
                     .putLong(height)
                     .putInt(page.position())

@@ -249,6 +249,19 @@ public final class ComputedParts {
             return isByBlock() ? run.last() - entry : mentions.height(newest - entry);
         }
 
+        /** Heights fall, so two of one size have only such between them. */
+        @Override
+        public int alike(int entry) {
+            int end = isHistory && isWhole(entry) ? Math.min(kept, policy.wholePerAccount()) : kept;
+            boolean isEven = end - entry > 1
+                    && Fields.varintSize(height(entry) - run.first())
+                            == Fields.varintSize(height(end - 1) - run.first())
+                    && (!isHistory
+                            || Fields.varintSize(mentions.lowestRow() + 1L)
+                                    == Fields.varintSize(mentions.highestRow() + 1L));
+            return isEven ? end - entry : 1;
+        }
+
         @Override
         public int index(int entry) {
             return entry == kept ? RunEntry.MORE : isHistory ? mentions.row(newest - entry) : 0;

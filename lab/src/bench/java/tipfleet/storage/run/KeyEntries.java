@@ -18,6 +18,11 @@ interface KeyEntries {
         return 1;
     }
 
+    /** How many entries from that one on are known to take as many bytes as it does, itself included. */
+    default int alike(int entry) {
+        return 1;
+    }
+
     default int index(int entry) {
         return 0;
     }

@@ -12,6 +12,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,15 +32,20 @@ import java.time.Duration;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Transport;
 import tipfleet.storage.archive.ArchiveLocation;
@@ -47,7 +54,7 @@ import tipfleet.storage.archive.ObjectStore;
 
 /**
  * Serves a store as the bucket {@link #BUCKET}, with as much of S3 as the product uses. It checks no signature, so whoever
- * reaches its port may read and write. {@code /requests} gives the owner's counts.
+ * reaches its port may read and write. {@code /requests} gives the owner's counts, and those of its {@link BucketHabits}.
  */
 public final class S3Server implements AutoCloseable {
     public static final String BUCKET = "aged";
@@ -57,11 +64,25 @@ public final class S3Server implements AutoCloseable {
     private static final Pattern RANGE = Pattern.compile("bytes=([0-9]+)-([0-9]+)");
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    /** A store that can give some ranges with no wait and little work, and so on the server's loops. */
+    public interface Immediate {
+        Optional<byte[]> getAtOnce(String key, long offset, int length);
+    }
+
+    private enum Stray {
+        INTERNAL_ERROR,
+        BAD_GATEWAY,
+        SLOW_DOWN,
+        BROKEN_ANSWER
+    }
+
     private final ObjectStore archive;
     private final Supplier<String> counts;
-    private volatile Duration delay = Duration.ZERO;
+    private volatile BucketHabits habits = BucketHabits.PERFECT;
+    private final PrefixLimits limits = new PrefixLimits();
     private volatile int longestRead = Integer.MAX_VALUE;
-    private final EventLoopGroup loops = Transport.eventLoops("s3", 2);
+    private final EventLoopGroup loops =
+            Transport.eventLoops("s3", Runtime.getRuntime().availableProcessors());
     private final Channel listener;
 
     /** Making a part takes up to a second of a core, for which a virtual thread would keep its carrier from the short reads. */
@@ -70,6 +91,8 @@ public final class S3Server implements AutoCloseable {
 
     private final LongAdder cpuNanos = new LongAdder();
     private final LongAdder sentBytes = new LongAdder();
+    private final LongAdder throttled = new LongAdder();
+    private final LongAdder strays = new LongAdder();
 
     public S3Server(ObjectStore archive, Supplier<String> counts, InetSocketAddress address) throws IOException {
         this.archive = archive;
@@ -81,9 +104,8 @@ public final class S3Server implements AutoCloseable {
                         .addLast(new HttpServerCodec(), new HttpObjectAggregator(Integer.MAX_VALUE), new Requests()));
     }
 
-    /** No answer begins sooner than that after its request. */
-    public void setDelay(Duration least) {
-        delay = least;
+    public void setHabits(BucketHabits next) {
+        habits = next;
     }
 
     /** A read of more bytes of an object gets only so many, and then its connection closes. */
@@ -98,6 +120,7 @@ public final class S3Server implements AutoCloseable {
         return ArchiveLocation.s3("s3://" + BUCKET, url(), "us-east-1", keys);
     }
 
+    /** Of the threads that wait for the store. */
     public long cpuNanos() {
         return cpuNanos.sum();
     }
@@ -120,6 +143,7 @@ public final class S3Server implements AutoCloseable {
     private record Answer(int status, ByteBuffer body, Map<String, Object> headers) {
         static final Answer DONE = new Answer(200, "");
         static final Answer ABSENT = error(404, "NoSuchKey", "");
+        static final Answer SLOW_DOWN = error(503, "SlowDown", "Please reduce your request rate.");
 
         Answer(int status, String text) {
             this(status, ByteBuffer.wrap(text.getBytes(UTF_8)), Map.of());
@@ -141,25 +165,60 @@ public final class S3Server implements AutoCloseable {
         }
     }
 
+    private record Range(long first, int length) {
+        static @Nullable Range of(HttpRequest call) {
+            Matcher range = RANGE.matcher(call.headers().get(HttpHeaderNames.RANGE, ""));
+            if (!range.matches()) {
+                return null;
+            }
+            long first = Long.parseLong(range.group(1));
+            return new Range(first, Math.toIntExact(Long.parseLong(range.group(2)) + 1 - first));
+        }
+
+        Answer answer(byte[] bytes) {
+            return bytes.length == 0
+                    ? Answer.error(416, "InvalidRange", "")
+                    : new Answer(
+                            206,
+                            ByteBuffer.wrap(bytes),
+                            Map.of("Content-Range", "bytes " + first + "-" + (first + bytes.length - 1) + "/*"));
+        }
+    }
+
     private final class Requests extends SimpleChannelInboundHandler<FullHttpRequest> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest call) {
-            long dueNanos = System.nanoTime() + delay.toNanos();
-            byte[] content = ByteBufUtil.getBytes(call.content());
-            workers.execute(() -> {
-                long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-                Answer answer = answerOrError(call, content);
+            BucketHabits now = habits;
+            RandomGenerator random = ThreadLocalRandom.current();
+            long dueNanos = System.nanoTime() + now.waitNanos(random);
+            String key = call.uri().startsWith(ROOT) ? call.uri().substring(ROOT.length()) : null;
+            Stray stray = key != null && random.nextDouble() < now.strayShare()
+                    ? Stray.values()[random.nextInt(Stray.values().length)]
+                    : null;
+            strays.add(stray == null ? 0 : 1);
+            Consumer<Answer> reply = answer -> {
+                int mostBytes = stray == Stray.BROKEN_ANSWER
+                        ? answer.body().remaining() / 2
+                        : call.uri().contains("?") ? Integer.MAX_VALUE : longestRead;
                 sentBytes.add(answer.body().remaining());
-                cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
                 context.executor()
                         .schedule(
-                                () -> send(
-                                        context,
-                                        answer.toResponse(),
-                                        call.uri().contains("?") ? Integer.MAX_VALUE : longestRead),
+                                () -> send(context, answer.toResponse(), mostBytes),
                                 dueNanos - System.nanoTime(),
                                 TimeUnit.NANOSECONDS);
-            });
+            };
+            Optional<Answer> known = key == null
+                    ? Optional.empty()
+                    : refusal(call, key, now, stray).or(() -> immediate(call, key));
+            byte[] content = ByteBufUtil.getBytes(call.content());
+            known.ifPresentOrElse(
+                    reply,
+                    () -> workers.execute(() -> {
+                        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+                        Answer answer = answerOrError(call, content);
+                        cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+                        reply.accept(answer);
+                    }));
         }
 
         private static void send(ChannelHandlerContext context, FullHttpResponse response, int mostBytes) {
@@ -175,6 +234,30 @@ public final class S3Server implements AutoCloseable {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             ChannelFailures.logAndClose(context, cause);
         }
+    }
+
+    private Optional<Answer> refusal(HttpRequest call, String key, BucketHabits now, @Nullable Stray stray) {
+        boolean isRead = call.method().equals(HttpMethod.GET) || call.method().equals(HttpMethod.HEAD);
+        if (isRead
+                && now.readsPerPrefix() > 0
+                && !limits.allows(now.prefix(key), now.readsPerPrefix(), System.nanoTime())) {
+            throttled.increment();
+            return Optional.of(Answer.SLOW_DOWN);
+        }
+        return switch (stray) {
+            case INTERNAL_ERROR -> Optional.of(Answer.error(500, "InternalError", ""));
+            case BAD_GATEWAY -> Optional.of(new Answer(502, ""));
+            case SLOW_DOWN -> Optional.of(Answer.SLOW_DOWN);
+            case BROKEN_ANSWER -> Optional.empty();
+            case null -> Optional.empty();
+        };
+    }
+
+    private Optional<Answer> immediate(HttpRequest call, String key) {
+        Range range = Range.of(call);
+        return range != null && archive instanceof Immediate store
+                ? store.getAtOnce(key, range.first(), range.length()).map(range::answer)
+                : Optional.empty();
     }
 
     private Answer answerOrError(HttpRequest call, byte[] content) {
@@ -193,7 +276,7 @@ public final class S3Server implements AutoCloseable {
         var target = new QueryStringDecoder(call.uri());
         if (!target.path().startsWith(ROOT)) {
             return target.path().equals("/requests")
-                    ? new Answer(200, counts.get())
+                    ? new Answer(200, counts.get() + "throttled: %s\nstray errors: %s\n".formatted(throttled, strays))
                     : Answer.error(404, "NoSuchBucket", "");
         }
         String key = target.path().substring(ROOT.length());
@@ -210,22 +293,12 @@ public final class S3Server implements AutoCloseable {
     }
 
     private Answer get(HttpRequest call, String key) throws IOException {
-        Matcher range = RANGE.matcher(call.headers().get("Range", ""));
-        if (!range.matches()) {
-            return archive.get(key, TIMEOUT)
-                    .map(bytes -> new Answer(200, ByteBuffer.wrap(bytes), Map.of()))
-                    .orElse(Answer.ABSENT);
-        }
-        long first = Long.parseLong(range.group(1));
-        byte[] bytes = archive.get(key, first, Math.toIntExact(Long.parseLong(range.group(2)) + 1 - first), TIMEOUT)
-                .orElse(null);
-        if (bytes == null || bytes.length == 0) {
-            return bytes == null ? Answer.ABSENT : Answer.error(416, "InvalidRange", "");
-        }
-        return new Answer(
-                206,
-                ByteBuffer.wrap(bytes),
-                Map.of("Content-Range", "bytes " + first + "-" + (first + bytes.length - 1) + "/*"));
+        Range range = Range.of(call);
+        return (range == null
+                        ? archive.get(key, TIMEOUT).map(bytes -> new Answer(200, ByteBuffer.wrap(bytes), Map.of()))
+                        : archive.get(key, range.first(), range.length(), TIMEOUT)
+                                .map(range::answer))
+                .orElse(Answer.ABSENT);
     }
 
     private Answer stat(String key) throws IOException {

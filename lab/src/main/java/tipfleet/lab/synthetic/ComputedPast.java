@@ -111,6 +111,14 @@ public final class ComputedPast {
             return band.firstRow() + (int) (payment(number) % band.rows());
         }
 
+        public int lowestRow() {
+            return band.firstRow();
+        }
+
+        public int highestRow() {
+            return band.firstRow() + band.rows() - 1;
+        }
+
         /** The balance after so many. It is drawn anew each time, since no fleet adds payments up. */
         public long balanceUnits(long count) {
             return count == 0 ? 0 : units(band.firstAccount() + turn, count);

@@ -44,7 +44,7 @@ public final class FolderStore implements ObjectStore {
     private final Path root;
     private final Path drafts;
     private final TimedCalls calls;
-    private final QueryReads reads;
+    private final ScheduledReads reads;
     private final AtomicLong writes = new AtomicLong();
 
     /** Once the folder has shown a marker, one without it is a bare mount point. */
@@ -56,7 +56,7 @@ public final class FolderStore implements ObjectStore {
         drafts = root.resolve(".drafts");
         calls = new TimedCalls(root.toString());
         // A hedge would only give the disk more to do.
-        reads = new QueryReads(
+        reads = new ScheduledReads(
                 root.toString(),
                 false,
                 read -> calls.attempt(read, () -> range(root.resolve(read.key()), read.offset(), read.length())));

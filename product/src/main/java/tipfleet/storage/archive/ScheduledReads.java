@@ -13,7 +13,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
 
 /** Runs one store's {@link ReadSchedule} on the archive's loop, which the first read starts. Any thread may use it. */
-final class QueryReads {
+final class ScheduledReads {
     private final String store;
     private final ReadSchedule schedule;
     private final Function<RangeRead, CompletableFuture<ReadOutcome>> attempts;
@@ -23,7 +23,7 @@ final class QueryReads {
     private @Nullable DeadlineTimer timer;
 
     /** @param attempts makes one attempt, and must not block */
-    QueryReads(String store, boolean hedges, Function<RangeRead, CompletableFuture<ReadOutcome>> attempts) {
+    ScheduledReads(String store, boolean hedges, Function<RangeRead, CompletableFuture<ReadOutcome>> attempts) {
         this.store = store;
         this.attempts = attempts;
         schedule = new ReadSchedule(store, hedges, new SplittableRandom(), this::make);
