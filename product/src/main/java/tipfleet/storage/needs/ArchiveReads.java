@@ -20,10 +20,7 @@ import tipfleet.storage.run.Search;
 import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.search.Supply.Failure;
 
-/**
- * What needs read in the archive. A replica has an object examined when the archive will not give it. A gateway cannot, and the fault may lie
- * with its own keys or network, so it leaves that read to the replica. Any thread may use it.
- */
+/** What needs read in the archive. Any thread may use it. */
 final class ArchiveReads {
     private final RangeReader archive;
     private final PartSearches parts;
@@ -54,7 +51,7 @@ final class ArchiveReads {
 
     /** Exactly that many bytes of a block's file. */
     CompletableFuture<byte[]> block(BlockInfo block, long position, int length, OpenRound round) {
-        return read(ArchiveKeys.block(block.hash(), block.digest()), position, length, Failure.SUSPECT, round)
+        return read(ArchiveKeys.block(block.hash(), block.digest()), position, length, round)
                 .thenApply(bytes -> {
                     if (bytes.length != length) {
                         throw new OpenRound.Unmet(Failure.SUSPECT);
@@ -64,12 +61,11 @@ final class ArchiveReads {
     }
 
     CompletableFuture<byte[]> bundle(long lastHeight, OpenRound round) {
-        return read(
-                ArchivedMembers.key(lastHeight), 0, ArchivedMembers.LONGEST_BUNDLE_BYTES, Failure.UNAVAILABLE, round);
+        return read(ArchivedMembers.key(lastHeight), 0, ArchivedMembers.LONGEST_BUNDLE_BYTES, round);
     }
 
-    private CompletableFuture<byte[]> read(String key, long position, int length, Failure atReplica, OpenRound round) {
-        return round.read(counted(archive), key, position, length, onError(atReplica));
+    private CompletableFuture<byte[]> read(String key, long position, int length, OpenRound round) {
+        return round.read(counted(archive), key, position, length, Failure.SUSPECT);
     }
 
     /** A replica's {@link ArchivedRuns} finds out later whether an error was an outage or damage. */
@@ -78,11 +74,9 @@ final class ArchiveReads {
         String key = ArchivedRuns.key(part);
         ArchivedRuns runs = ownRuns;
         RangeReader reader = counted(runs == null ? archive : range -> runs.read(part, range));
+        Failure onError = runs == null ? Failure.SUSPECT : Failure.UNAVAILABLE;
         return parts.search(
-                part,
-                shards,
-                (position, length) -> round.read(reader, key, position, length, onError(Failure.UNAVAILABLE)),
-                search);
+                part, shards, (position, length) -> round.read(reader, key, position, length, onError), search);
     }
 
     private RangeReader counted(RangeReader reader) {
@@ -90,9 +84,5 @@ final class ArchiveReads {
             count.increment();
             return reader.read(range);
         };
-    }
-
-    private Failure onError(Failure atReplica) {
-        return ownRuns == null ? Failure.DECLINED : atReplica;
     }
 }

@@ -14,7 +14,6 @@ import tipfleet.storage.index.BlockBytesIndex;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
-import tipfleet.storage.search.Need.BlockRange;
 
 /**
  * Reads block files at their {@link HistoryHosts}, or else in the archive. Hosts are asked by searches of {@link BlockBytesIndex}. Nothing
@@ -39,32 +38,32 @@ final class BlockRanges {
         this.archive = archive;
     }
 
-    CompletableFuture<Bytes> read(BlockRange range, OpenRound round) {
-        BlockInfo block = range.block();
-        List<String> hosts = round.keepers.hosts(HistoryHosts.slotOfBlock(block.height()));
-        if (range.afterDamage() && reported.asMap().putIfAbsent(block.digest(), true) == null) {
+    /** Bytes of that block have failed a replica's check. The archive is read while its hosts verify their files. */
+    void damaged(BlockInfo block, OpenRound round) {
+        if (reported.asMap().putIfAbsent(block.digest(), true) == null) {
             // A read of no bytes has a host verify its file.
-            for (String host : hosts) {
+            for (String host : hostsOf(block, round)) {
                 var _ = round.keepers.ask(List.of(host), search(block, 0, 0));
             }
         }
-        if (range.length() == 0) {
+    }
+
+    CompletableFuture<Bytes> read(BlockInfo block, long position, int length, OpenRound round) {
+        if (length == 0) {
             return CompletableFuture.completedFuture(Bytes.EMPTY);
-        } else if (hosts.isEmpty() || reported.getIfPresent(block.digest()) != null) {
-            return inArchive(range, round);
         }
-        return round.ask(hosts, search(block, range.position(), range.length()))
+        List<String> hosts = reported.getIfPresent(block.digest()) == null ? hostsOf(block, round) : List.of();
+        return round.ask(hosts, search(block, position, length))
                 .handle((found, failure) -> failure != null || found.entries().isEmpty()
                         ? Bytes.EMPTY
                         : found.entries().getFirst().value())
-                .thenCompose(hosted -> hosted.length() == range.length()
+                .thenCompose(hosted -> hosted.length() == length
                         ? CompletableFuture.completedFuture(hosted)
-                        : inArchive(range, round));
+                        : archive.block(block, position, length, round).thenApply(Bytes::wrap));
     }
 
-    private CompletableFuture<Bytes> inArchive(BlockRange range, OpenRound round) {
-        return archive.block(range.block(), range.position(), range.length(), round)
-                .thenApply(Bytes::wrap);
+    private static List<String> hostsOf(BlockInfo block, OpenRound round) {
+        return round.keepers.hosts(HistoryHosts.slotOfBlock(block.height()));
     }
 
     private static Search search(BlockInfo block, long position, int length) {

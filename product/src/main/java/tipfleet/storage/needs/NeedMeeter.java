@@ -51,15 +51,16 @@ public final class NeedMeeter {
     private final ArchiveReads archive;
     private final BlockRanges blocks;
 
-    /** Null in a replica, where a further round costs no trip, and its own disk may have the headers. */
-    private final @Nullable Sequels sequels;
+    private final Sequels sequels;
+    private final boolean isGateways;
 
-    NeedMeeter(ArchiveReads archive, boolean followsSequels, long budgetBytes) {
+    NeedMeeter(ArchiveReads archive, boolean isGateways, long budgetBytes) {
         this.archive = archive;
         memory = new FairBudget(budgetBytes);
         readMemory = new FairBudget(budgetBytes);
         blocks = new BlockRanges(archive);
-        sequels = followsSequels ? new Sequels(archive, blocks) : null;
+        sequels = new Sequels(archive, blocks);
+        this.isGateways = isGateways;
     }
 
     /**
@@ -77,7 +78,8 @@ public final class NeedMeeter {
     }
 
     /**
-     * A gateway's. A need whose read fails promptly is {@link Failure#DECLINED}.
+     * A gateway's. What it finds missing, damaged or forbidden is {@link Failure#DECLINED}, since the fault may lie with its own keys, or it may
+     * have been given an old copy of the archive. The replica then reads for itself, and can have the object mended.
      *
      * @param cacheBytes for parts' indexes, outside the heap
      */
@@ -106,10 +108,13 @@ public final class NeedMeeter {
                 .thenCompose(_ -> switch (need) {
                     case Need.AtOwners asked -> atOwners(asked, round);
                     case Need.InRun asked -> inRun(asked, round);
-                    case Need.BlockRange range -> blocks.read(range, round).thenApply(Supply.Content::new);
+                    case Need.BlockRange range -> range(range, round);
                     case Need.Bundle bundle -> bundle(bundle, round);
                 })
-                .exceptionally(failure -> failureOf(need, Parallel.causeOf(failure)));
+                .exceptionally(failure -> {
+                    Failure reason = failureOf(need, Parallel.causeOf(failure));
+                    return isGateways && reason != Failure.UNAVAILABLE ? Failure.DECLINED : reason;
+                });
     }
 
     private CompletableFuture<Supply> atOwners(Need.AtOwners need, OpenRound round) {
@@ -139,19 +144,29 @@ public final class NeedMeeter {
         return newestFirst.subList(Math.max(0, newestFirst.size() - search.limit()), newestFirst.size());
     }
 
-    private CompletableFuture<Supply> bundle(Need.Bundle need, OpenRound round) {
-        return archive.bundle(need.lastHeight(), round).handle((bytes, failure) -> {
-            if (failure == null) {
-                return new Supply.Content(Bytes.wrap(bytes));
-            }
-            Failure reason = failureOf(need, Parallel.causeOf(failure));
-            return reason == Failure.MISSING ? new Supply.Content(Bytes.EMPTY) : reason;
-        });
+    private CompletableFuture<Supply> range(Need.BlockRange need, OpenRound round) {
+        if (need.afterDamage()) {
+            blocks.damaged(need.block(), round);
+        }
+        return isGateways && need.afterDamage()
+                ? CompletableFuture.completedFuture(Failure.DECLINED)
+                : blocks.read(need.block(), need.position(), need.length(), round)
+                        .thenApply(Supply.Content::new);
     }
 
+    private CompletableFuture<Supply> bundle(Need.Bundle need, OpenRound round) {
+        return archive.bundle(need.lastHeight(), round)
+                .exceptionallyCompose(failure ->
+                        Parallel.causeOf(failure) instanceof OpenRound.Unmet unmet && unmet.failure == Failure.MISSING
+                                ? CompletableFuture.completedFuture(new byte[0])
+                                : CompletableFuture.failedFuture(failure))
+                .thenApply(bytes -> new Supply.Content(Bytes.wrap(bytes)));
+    }
+
+    /** A replica follows no sequel, since a further round costs it no trip, and its own disk may have the headers. */
     private CompletableFuture<Extras> extras(
             List<RunEntry> found, Need.@Nullable Sequel sequel, Search search, OpenRound round) {
-        return sequels == null || sequel == null || found.isEmpty()
+        return !isGateways || sequel == null || found.isEmpty()
                 ? CompletableFuture.completedFuture(Extras.NONE)
                 : sequels.follow(found, sequel, search.branch(), round);
     }

@@ -2,6 +2,7 @@ package tipfleet.storage.needs;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Head;
 import tipfleet.storage.run.RunEntry;
@@ -99,25 +99,29 @@ final class Sequels {
 
     private CompletableFuture<Optional<Span>> span(BlockInfo block, int position, OpenRound round) {
         int length = Math.clamp(block.sizeBytes() - position, 0, Need.SHORTEST_RANGE_BYTES);
-        return blocks.read(new Need.BlockRange(block, position, length, false), round)
-                .thenApply(bytes -> Optional.of(new Span(block.digest(), position, trimmed(block, position, bytes))));
+        return blocks.read(block, position, length, round)
+                .thenApply(
+                        bytes -> trimmed(block, position, bytes).map(kept -> new Span(block.digest(), position, kept)));
     }
 
-    /** Keeps only what a reader of that transaction asks for, since a replica pays for every packet. It keeps all if that is damaged or too short. */
-    private static Bytes trimmed(BlockInfo block, int position, Bytes bytes) {
+    /**
+     * Keeps only what a reader of that transaction asks for, since a replica pays for every packet. It keeps nothing of one that is damaged, or
+     * is longer than these bytes.
+     */
+    private static Optional<Bytes> trimmed(BlockInfo block, int position, Bytes bytes) {
         int[] longest = {0};
         try {
             new BlockFile(block, (_, into) -> {
                         if (into.length > bytes.length()) {
-                            throw new DamagedFileException("the transaction is longer");
+                            throw new EOFException();
                         }
                         System.arraycopy(bytes.array(), 0, into, 0, into.length);
                         longest[0] = into.length;
                     })
                     .transaction(position);
-            return Bytes.wrap(Arrays.copyOf(bytes.array(), longest[0]));
+            return Optional.of(Bytes.wrap(Arrays.copyOf(bytes.array(), longest[0])));
         } catch (IOException e) {
-            return bytes;
+            return Optional.empty();
         }
     }
 

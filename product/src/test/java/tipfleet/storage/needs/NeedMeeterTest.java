@@ -76,6 +76,10 @@ class NeedMeeterTest {
     @TempDir
     private Path folder;
 
+    private final ArchivedRuns runs = new ArchivedRuns(bucket);
+    private final NeedSource replicasOwn =
+            NeedMeeter.ofReplica(PeerSearch.NONE, () -> Duties.UNKNOWN, runs, bucket, reads);
+
     private History history;
 
     @BeforeEach
@@ -140,9 +144,10 @@ class NeedMeeterTest {
     }
 
     @Test
-    void aDamagedPartIsSuspectAndNothingOfItStaysCachedOnceItIsMended() throws IOException {
+    void aDamagedPartGoesBackToTheReplicaAndNothingOfItStaysCachedOnceItIsMended() throws IOException {
         bucket.setDamaging(true);
-        assertThat(meet(history.headerInBase())).isEqualTo(Failure.SUSPECT);
+        assertThat(meet(history.headerInBase())).isEqualTo(Failure.DECLINED);
+        assertThat(atReplica(history.headerInBase())).containsOnly(Failure.SUSPECT);
 
         bucket.setDamaging(false);
         assertThat(((Supply.BaseHead) meet(history.headerInBase())).head().newest())
@@ -153,7 +158,18 @@ class NeedMeeterTest {
     void aMissingPartOrBlockGoesBackToTheReplicaAndIsNeverAnEmptyResult() {
         bucket.wipe();
 
-        assertThat(meet(List.of(history.inBase(), history.range(false)))).containsOnly(Failure.MISSING);
+        assertThat(meet(List.of(history.inBase(), history.range(false)))).containsOnly(Failure.DECLINED);
+        assertThat(atReplica(history.inBase(), history.range(false))).containsOnly(Failure.MISSING);
+    }
+
+    @Test
+    void aSequelLeavesOutATransactionThatFailsItsCheck() {
+        keepers.hosts = List.of("host");
+        keepers.answer = (_, _) ->
+                new Findings(List.of(new RunEntry(HEIGHT, 0, Bytes.wrap(new byte[Need.SHORTEST_RANGE_BYTES]))), -1);
+
+        assertThat(((Supply.BaseHead) meet(history.inBase())).extras())
+                .isEqualTo(new Supply.Extras(List.of(history.header), List.of()));
     }
 
     @Test
@@ -166,16 +182,9 @@ class NeedMeeterTest {
 
     @Test
     void anOutageMakesAReplicaSuspectNoPart() {
-        var runs = new ArchivedRuns(bucket);
-        NeedSource own = NeedMeeter.ofReplica(PeerSearch.NONE, () -> Duties.UNKNOWN, runs, bucket, reads);
         bucket.setAway(true);
 
-        assertThat(own.meet(
-                                List.of(history.inBase()),
-                                CLIENT,
-                                Deadline.after(PATIENCE).nanos())
-                        .join())
-                .containsExactly(Failure.UNAVAILABLE);
+        assertThat(atReplica(history.inBase())).containsExactly(Failure.UNAVAILABLE);
         assertThat(runs.takeSuspects()).isEmpty();
     }
 
@@ -208,16 +217,18 @@ class NeedMeeterTest {
     }
 
     @Test
-    void afterDamageABlockIsReadInTheArchiveAndEachHostIsToldOnce() {
+    void afterDamageEachHostIsToldOnceAndTheBlockIsReadInTheArchive() {
         Bytes damaged = Bytes.wrap(new byte[100]);
         keepers.hosts = List.of("first", "second");
         keepers.answer = (_, _) -> new Findings(List.of(new RunEntry(HEIGHT, 0, damaged)), -1);
         assertThat(meet(history.range(false))).isEqualTo(new Supply.Content(damaged));
         keepers.asked.clear();
 
-        // The last is of another replica, which has met no damage.
-        assertThat(List.of(meet(history.range(true)), meet(history.range(true)), meet(history.range(false))))
-                .containsOnly(new Supply.Content(Bytes.wrap(Arrays.copyOf(history.bytes, 100))));
+        assertThat(List.of(meet(history.range(true)), meet(history.range(true))))
+                .containsOnly(Failure.DECLINED);
+        Supply sound = new Supply.Content(Bytes.wrap(Arrays.copyOf(history.bytes, 100)));
+        assertThat(atReplica(history.range(true))).containsExactly(sound);
+        assertThat(meet(history.range(false))).as("for another replica").isEqualTo(sound);
         assertThat(keepers.asked).hasSize(2);
     }
 
@@ -263,6 +274,12 @@ class NeedMeeterTest {
             return held.getLast();
         };
         return held;
+    }
+
+    private List<Supply> atReplica(Need... needs) {
+        return replicasOwn
+                .meet(List.of(needs), CLIENT, Deadline.after(PATIENCE).nanos())
+                .join();
     }
 
     private Supply meet(Need need) {
