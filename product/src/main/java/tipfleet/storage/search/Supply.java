@@ -25,7 +25,7 @@ public sealed interface Supply {
         MISSING,
         /** The part failed its checks, or the archive promptly answered the read with an error. The replica has the object examined. */
         SUSPECT,
-        /** This source does not meet such needs, as when a gateway cannot read the archive. The replica meets it by itself. */
+        /** A gateway cannot read the archive, or finds the object missing or damaged there. The replica meets it by itself. */
         DECLINED
     }
 
