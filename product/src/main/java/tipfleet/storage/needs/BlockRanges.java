@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.HistoryHosts;
 import tipfleet.storage.index.BlockBytesIndex;
 import tipfleet.storage.run.RunKey;
@@ -27,8 +26,8 @@ final class BlockRanges {
 
     private final ArchiveReads archive;
 
-    /** The digests of the blocks whose bytes have lately failed a replica's check. */
-    private final Cache<Hash, Boolean> reported = Caffeine.newBuilder()
+    /** The blocks whose bytes have lately failed a replica's check. */
+    private final Cache<BlockInfo, Boolean> reported = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MOST_REPORTED)
             .expireAfterWrite(REPORT_INTERVAL)
@@ -40,7 +39,7 @@ final class BlockRanges {
 
     /** Bytes of that block have failed a replica's check. The archive is read while its hosts verify their files. */
     void damaged(BlockInfo block, OpenRound round) {
-        if (reported.asMap().putIfAbsent(block.digest(), true) == null) {
+        if (reported.asMap().putIfAbsent(block, true) == null) {
             // A read of no bytes has a host verify its file.
             for (String host : hostsOf(block, round)) {
                 var _ = round.keepers.ask(List.of(host), search(block, 0, 0));
@@ -52,7 +51,7 @@ final class BlockRanges {
         if (length == 0) {
             return CompletableFuture.completedFuture(Bytes.EMPTY);
         }
-        List<String> hosts = reported.getIfPresent(block.digest()) == null ? hostsOf(block, round) : List.of();
+        List<String> hosts = reported.getIfPresent(block) == null ? hostsOf(block, round) : List.of();
         return round.ask(hosts, search(block, position, length))
                 .handle((found, failure) -> failure != null || found.entries().isEmpty()
                         ? Bytes.EMPTY

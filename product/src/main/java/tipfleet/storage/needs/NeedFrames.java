@@ -2,6 +2,8 @@ package tipfleet.storage.needs;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
@@ -43,7 +45,7 @@ import tipfleet.storage.search.Supply.Span;
  *           1  a head       {entries} | the bitmap's top (8) | {its value} | extras
  *           2  content      {bytes}
  *           3  failure      unavailable 0, missing 1, suspect 2 or declined 3 (1)
- * extras                    {settled records} | {spans: digest (32), position (8), {bytes}}
+ * extras                    {settled records} | {spans: its block's place among those (4), position (8), {bytes}}
  * </pre>
  *
  * Searches, findings and entries are as in {@link SearchFrames}.
@@ -67,6 +69,10 @@ public final class NeedFrames {
     private static final int FAILURE_BYTES = 2;
     private static final List<Failure> FAILURES =
             List.of(Failure.UNAVAILABLE, Failure.MISSING, Failure.SUSPECT, Failure.DECLINED);
+
+    /** Most needs name the same few runs. Parsing each name anew took a seventh of a gateway's work on needs. */
+    private static final Cache<String, @Nullable SortedRun> RUNS =
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
     private NeedFrames() {}
 
@@ -164,9 +170,11 @@ public final class NeedFrames {
     private static void write(ByteBuf out, Extras extras) {
         sized(out, _ -> extras.headers().forEach(header -> out.writeBytes(SettledRecord.encode(header))));
         sized(out, _ -> {
+            List<BlockInfo> blocks =
+                    extras.headers().stream().map(Settled::block).toList();
             for (Span span : extras.spans()) {
                 write(
-                        out.writeBytes(span.digest().toBytes()).writeLong(span.position()),
+                        out.writeInt(blocks.indexOf(span.block())).writeLong(span.position()),
                         span.bytes().array());
             }
         });
@@ -183,7 +191,7 @@ public final class NeedFrames {
         }
         List<Span> spans = new ArrayList<>();
         for (ByteBuf each = field(in); each.isReadable(); ) {
-            spans.add(new Span(readHash(each), each.readLong(), readBytes(each)));
+            spans.add(new Span(headers.get(each.readInt()).block(), each.readLong(), readBytes(each)));
         }
         return new Extras(headers, spans);
     }
@@ -224,7 +232,7 @@ public final class NeedFrames {
     }
 
     private static SortedRun readRun(ByteBuf in) {
-        SortedRun run = SortedRun.parse(field(in).toString(US_ASCII));
+        SortedRun run = RUNS.get(field(in).toString(US_ASCII), SortedRun::parse);
         if (run == null) {
             throw new IllegalArgumentException("a need names no run of this release");
         }

@@ -100,8 +100,7 @@ final class Sequels {
     private CompletableFuture<Optional<Span>> span(BlockInfo block, int position, OpenRound round) {
         int length = Math.clamp(block.sizeBytes() - position, 0, Need.SHORTEST_RANGE_BYTES);
         return blocks.read(block, position, length, round)
-                .thenApply(
-                        bytes -> trimmed(block, position, bytes).map(kept -> new Span(block.digest(), position, kept)));
+                .thenApply(bytes -> trimmed(block, position, bytes).map(kept -> new Span(block, position, kept)));
     }
 
     /**

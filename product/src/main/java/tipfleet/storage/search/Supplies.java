@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.run.RunEntry;
 
@@ -19,7 +18,7 @@ public final class Supplies {
      *
      * @param need null if they came with a search
      */
-    public record Held(Hash digest, long position, Bytes bytes, Need.@Nullable BlockRange need) {
+    public record Held(BlockInfo block, long position, Bytes bytes, Need.@Nullable BlockRange need) {
         public long end() {
             return position + bytes.length();
         }
@@ -27,7 +26,7 @@ public final class Supplies {
 
     private final Map<Need, Supply> byNeed = new HashMap<>();
     private final Map<Long, BlockInfo> headers = new HashMap<>();
-    private final Map<Hash, List<Held>> spans = new HashMap<>();
+    private final Map<BlockInfo, List<Held>> spans = new HashMap<>();
     private @Nullable Held lastSpan;
 
     /** The final block at that height, if a search has brought it. */
@@ -37,13 +36,13 @@ public final class Supplies {
 
     /** In the order of their arrival. */
     public List<Held> spansOf(BlockInfo block) {
-        return spans.getOrDefault(block.digest(), List.of());
+        return spans.getOrDefault(block, List.of());
     }
 
     /** Drops the bytes of a block, some of which have failed their check. */
     public void forget(BlockInfo block) {
         spansOf(block).forEach(span -> byNeed.remove(span.need()));
-        spans.remove(block.digest());
+        spans.remove(block);
         lastSpan = null;
     }
 
@@ -61,7 +60,7 @@ public final class Supplies {
                     case Supply.BaseHead(var head, Supply.Extras extras) -> bytes(head.newest()) + add(extras);
                     case Supply.Content(Bytes bytes) -> {
                         if (need instanceof Need.BlockRange range && bytes.length() == range.length()) {
-                            add(new Held(range.block().digest(), range.position(), bytes, range));
+                            add(new Held(range.block(), range.position(), bytes, range));
                         }
                         yield bytes.length();
                     }
@@ -87,7 +86,7 @@ public final class Supplies {
             }
         }
         for (Supply.Span span : extras.spans()) {
-            add(new Held(span.digest(), span.position(), span.bytes(), null));
+            add(new Held(span.block(), span.position(), span.bytes(), null));
             bytes += span.bytes().length();
         }
         return bytes;
@@ -95,7 +94,7 @@ public final class Supplies {
 
     /** Keeps bytes that were found in a cache. */
     public void add(Held span) {
-        spans.computeIfAbsent(span.digest(), _ -> new ArrayList<>(2)).add(span);
+        spans.computeIfAbsent(span.block(), _ -> new ArrayList<>(2)).add(span);
         lastSpan = span;
     }
 

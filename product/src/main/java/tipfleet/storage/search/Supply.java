@@ -1,9 +1,9 @@
 package tipfleet.storage.search;
 
 import java.util.List;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.run.Head;
 
 /** What a {@link Need} is met with. */
@@ -38,6 +38,6 @@ public sealed interface Supply {
         public static final Extras NONE = new Extras(List.of(), List.of());
     }
 
-    /** Unchecked bytes from that position in the file of the block with that digest. */
-    record Span(Hash digest, long position, Bytes bytes) {}
+    /** Unchecked bytes from that position in the file of a block, which is among the headers beside them. */
+    record Span(BlockInfo block, long position, Bytes bytes) {}
 }

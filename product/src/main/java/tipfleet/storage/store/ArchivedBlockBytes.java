@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.search.HistoryUnavailableException;
@@ -31,7 +30,8 @@ final class ArchivedBlockBytes {
     /** A host needs a few seconds to fetch a file again, and a scrub may mend the archive's. */
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(1);
 
-    private record Start(Hash digest, long position) {}
+    /** The digest alone will not do, since the blocks of a computed archive share one. */
+    private record Start(BlockInfo block, long position) {}
 
     private final NeedSource own;
     private final AtomicReference<@Nullable BlockInfo> suspect = new AtomicReference<>();
@@ -39,8 +39,8 @@ final class ArchivedBlockBytes {
     /** The shortest ranges that were read lately. */
     private final Cache<Start, Held> recent = lately(CACHED_RANGES);
 
-    /** The digests of blocks whose bytes have failed their check. */
-    private final Cache<Hash, Boolean> distrusted = lately(MOST_DISTRUSTED);
+    /** The blocks whose bytes have failed their check. */
+    private final Cache<BlockInfo, Boolean> distrusted = lately(MOST_DISTRUSTED);
 
     /** @param own meets the needs of queries that have no other source */
     ArchivedBlockBytes(NeedSource own) {
@@ -64,9 +64,9 @@ final class ArchivedBlockBytes {
 
     /** Some of the block's bytes have failed their check. They must be read again, or a mended file would stay refused. */
     void damaged(BlockInfo block) {
-        distrusted.put(block.digest(), true);
+        distrusted.put(block, true);
         suspect.set(block);
-        recent.asMap().keySet().removeIf(start -> start.digest().equals(block.digest()));
+        recent.asMap().keySet().removeIf(start -> start.block().equals(block));
         QueryReads reads = QueryReads.current();
         if (reads != null) {
             reads.supplies().forget(block);
@@ -80,7 +80,7 @@ final class ArchivedBlockBytes {
     }
 
     private void fillFromCache(BlockInfo block, long position, byte[] into) {
-        Held span = recent.getIfPresent(new Start(block.digest(), position));
+        Held span = recent.getIfPresent(new Start(block, position));
         if (span == null || span.bytes().length() < into.length) {
             throw new NotCoveredException();
         }
@@ -89,7 +89,7 @@ final class ArchivedBlockBytes {
 
     /** Copies what the query has, and notes needs for the rest. */
     private boolean fill(BlockInfo block, long position, byte[] into, QueryReads reads) {
-        boolean afterDamage = distrusted.getIfPresent(block.digest()) != null;
+        boolean afterDamage = distrusted.getIfPresent(block) != null;
         long end = position + into.length;
         boolean lacks = false;
         for (long from = position; from < end; ) {
@@ -126,7 +126,7 @@ final class ArchivedBlockBytes {
 
     /** The query keeps what it finds, since the cache may have dropped it by the next run. */
     private @Nullable Held cached(BlockInfo block, long position, QueryReads reads) {
-        Held span = recent.getIfPresent(new Start(block.digest(), position));
+        Held span = recent.getIfPresent(new Start(block, position));
         if (span != null) {
             reads.supplies().add(span);
         }
@@ -136,7 +136,7 @@ final class ArchivedBlockBytes {
     /** Only for bytes that a reader is about to check. A read ahead that nobody uses could otherwise leave damage here. */
     private void remember(Held span) {
         if (span.need() != null && span.bytes().length() <= Need.SHORTEST_RANGE_BYTES) {
-            recent.asMap().putIfAbsent(new Start(span.digest(), span.position()), span);
+            recent.asMap().putIfAbsent(new Start(span.block(), span.position()), span);
         }
     }
 
