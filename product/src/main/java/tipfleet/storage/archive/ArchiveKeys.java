@@ -1,7 +1,6 @@
 package tipfleet.storage.archive;
 
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -36,8 +35,8 @@ public final class ArchiveKeys {
     /** After a key, it names a second copy of that object. */
     public static final String SPARE = ".spare";
 
-    private static final String PART = "[A-Za-z0-9_-][A-Za-z0-9._-]{0,200}";
-    private static final Pattern KEY = Pattern.compile("(" + PART + "/){0,8}" + PART);
+    private static final int MOST_PARTS = 9;
+    private static final int LONGEST_PART = 201;
     private static final HexFormat HEX = HexFormat.of();
     private static final int DIGITS = 2 * Long.BYTES;
 
@@ -93,8 +92,23 @@ public final class ArchiveKeys {
         return checked(RUNS + name);
     }
 
+    /** Every read checks its key, and a regular expression took a tenth of a read's time. */
     static boolean isKey(String text) {
-        return KEY.matcher(text).matches();
+        int parts = 1;
+        int partLength = 0;
+        for (int at = 0; at < text.length(); at++) {
+            char next = text.charAt(at);
+            if (next == '/' && partLength > 0 && ++parts <= MOST_PARTS) {
+                partLength = 0;
+            } else if (!(isPlain(next) || (next == '.' && partLength > 0)) || ++partLength > LONGEST_PART) {
+                return false;
+            }
+        }
+        return partLength > 0;
+    }
+
+    private static boolean isPlain(char each) {
+        return each < 128 && (Character.isLetterOrDigit(each) || each == '_' || each == '-');
     }
 
     static String checked(String key) {

@@ -1,11 +1,14 @@
 package tipfleet.storage.archive;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.security.GeneralSecurityException;
@@ -86,7 +89,7 @@ final class S3Signer {
         var canonical =
                 new StringJoiner("\n").add(method.name()).add(path + key).add(parameters.toString());
         signed.forEach((name, value) -> {
-            head.headers().add(name, value);
+            head.headers().add(ascii(name), ascii(value));
             canonical.add(name + ":" + value);
         });
         String names = String.join(";", signed.keySet());
@@ -94,10 +97,15 @@ final class S3Signer {
                 signature(second, canonical.add("").add(names).add(UNSIGNED).toString());
         head.headers()
                 .add(
-                        "authorization",
-                        ALGORITHM + " Credential=" + keys.accessKeyId() + "/" + second.scope() + ", SignedHeaders="
-                                + names + ", Signature=" + signature);
+                        HttpHeaderNames.AUTHORIZATION,
+                        ascii(ALGORITHM + " Credential=" + keys.accessKeyId() + "/" + second.scope()
+                                + ", SignedHeaders=" + names + ", Signature=" + signature));
         return head;
+    }
+
+    /** Netty copies these into a request whole, and a String one character at a time. */
+    private static AsciiString ascii(String text) {
+        return new AsciiString(text.getBytes(ISO_8859_1), false);
     }
 
     private Second begin(Instant now, AwsCredentials keys) {
