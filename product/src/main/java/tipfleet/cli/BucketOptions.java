@@ -29,7 +29,7 @@ final class BucketOptions {
             names = "--archive-credentials",
             paramLabel = "FILE",
             description = "The bucket's keys, in the format of ~/.aws/credentials. Default: AWS_ACCESS_KEY_ID and"
-                    + " AWS_SECRET_ACCESS_KEY.")
+                    + " AWS_SECRET_ACCESS_KEY, or a role that the environment names.")
     private @Nullable Path credentials;
 
     ArchiveLocation locate(String place) {

@@ -1,8 +1,6 @@
 package tipfleet.storage.archive;
 
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -10,9 +8,6 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.core.exception.SdkException;
 import tipfleet.runtime.os.SetupException;
 
 /**
@@ -20,7 +15,7 @@ import tipfleet.runtime.os.SetupException;
  *
  * @param place a folder's absolute path, or {@code s3://BUCKET/PREFIX}
  * @param endpoint null for Amazon's own
- * @param credentialsFile in the format of AWS's shared credentials; null to take the keys from the environment
+ * @param credentialsFile in the format of AWS's shared credentials; null to take them as {@link BucketKeys} says
  */
 public record ArchiveLocation(
         String place,
@@ -62,7 +57,11 @@ public record ArchiveLocation(
         return new S3Store(
                 place,
                 prefix.isEmpty() ? "" : prefix + "/",
-                new S3Requests(bucketUrl(parts.group(1), region), region, credentials(), Clock.systemUTC()));
+                new S3Requests(
+                        bucketUrl(parts.group(1), region),
+                        region,
+                        BucketKeys.provider(place, region, credentialsFile),
+                        Clock.systemUTC()));
     }
 
     /**
@@ -113,25 +112,6 @@ public record ArchiveLocation(
     }
 
     private String keyId() {
-        return credentials().resolveCredentials().accessKeyId();
-    }
-
-    private AwsCredentialsProvider credentials() {
-        if (credentialsFile != null && !Files.isReadable(Path.of(credentialsFile))) {
-            throw new SetupException("cannot read the archive's keys in " + credentialsFile);
-        }
-        try {
-            AwsCredentialsProvider provider = credentialsFile == null
-                    ? EnvironmentVariableCredentialsProvider.create()
-                    : new KeyFile(Path.of(credentialsFile), System::nanoTime);
-            KeyFile.requireSendable(provider.resolveCredentials());
-            return provider;
-        } catch (SdkException | IOException e) {
-            throw new SetupException(
-                    "the archive " + place + " needs keys: set AWS_ACCESS_KEY_ID and"
-                            + " AWS_SECRET_ACCESS_KEY, or give --archive-credentials a file with a [default] profile that has"
-                            + " aws_access_key_id and aws_secret_access_key",
-                    e);
-        }
+        return BucketKeys.fixed(place, credentialsFile).resolveCredentials().accessKeyId();
     }
 }
