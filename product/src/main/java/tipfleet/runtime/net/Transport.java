@@ -20,6 +20,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
@@ -31,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,11 @@ public final class Transport {
 
     private static final int SHORTEST_RETRANSMISSION_MICROS = 10_000;
     private static final int BACKLOG = 4096;
+    private static final int TCP_ESTABLISHED = 1;
+
+    /** What Netty needs for a peer's address. */
+    private static final int ADDRESS_BYTES = 26;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     private Transport() {}
@@ -179,6 +186,43 @@ public final class Transport {
                 connection.isOpen()
                         ? ((EpollSocketChannel) connection).tcpInfo().lastDataRecv()
                         : 0);
+    }
+
+    /** Whether the peer has closed its side of a connection, or reset it. */
+    public static boolean hasHungUp(Channel connection) {
+        return ((EpollSocketChannel) connection).tcpInfo().state() != TCP_ESTABLISHED;
+    }
+
+    /**
+     * Sends those bytes to the connections in a listener's queue and closes them, at a small part of the cost of channels. Call it on the listener's
+     * loop. Returns how many there were.
+     *
+     * @param reply a direct buffer
+     */
+    public static int refuseWaiting(Channel listener, ByteBuffer reply, ByteBuffer scratch) {
+        Socket socket = (Socket) ((UnixChannel) listener).fd();
+        byte[] address = new byte[ADDRESS_BYTES];
+        int refused = 0;
+        try {
+            for (int fd; refused < BACKLOG && (fd = socket.accept(address)) >= 0; refused++) {
+                refuse(new FileDescriptor(fd), reply, scratch);
+            }
+        } catch (IOException _) {
+            // The listener's next turn meets the same error, and reports it.
+        }
+        return refused;
+    }
+
+    /** The request is read first, since closing with unread bytes resets the connection, which may destroy the reply. */
+    private static void refuse(FileDescriptor connection, ByteBuffer reply, ByteBuffer scratch) throws IOException {
+        try {
+            connection.read(scratch, 0, scratch.capacity());
+            connection.write(reply, 0, reply.limit());
+        } catch (IOException _) {
+            // The client has gone.
+        } finally {
+            connection.close();
+        }
     }
 
     /** Has the kernel take no more from a connection while it has this much that it has not begun to send. */

@@ -103,7 +103,11 @@ public final class QueryMetrics {
     }
 
     public void dropped(String reason) {
-        dropped.labelValues(reason).inc();
+        dropped(reason, 1);
+    }
+
+    public void dropped(String reason, int connections) {
+        dropped.labelValues(reason).inc(connections);
     }
 
     /** Everything in the replica's registry, as Prometheus text. */

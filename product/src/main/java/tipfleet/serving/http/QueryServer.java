@@ -40,7 +40,7 @@ public final class QueryServer implements AutoCloseable {
     private static final long LAST_REQUEST_MILLIS = 250;
 
     /** One read of tiny pipelined requests becomes at most some 900 queued ones. */
-    private static final int READ_BYTES = 16 << 10;
+    static final int READ_BYTES = 16 << 10;
 
     final PortState port;
 
@@ -82,6 +82,11 @@ public final class QueryServer implements AutoCloseable {
     /** The port in use, which matters when the endpoint asked for any. */
     public int port() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Guards against a {@link ConnectionFlood}. A replica's port does not, since it would refuse its gateways' links too. */
+    public void refuseFloods() {
+        listener.pipeline().addFirst(new ConnectionFlood(listener, port.metrics));
     }
 
     /** Has that loop, which must never read a disk, stand in while one of the port's is stuck. Close the result first. */

@@ -106,6 +106,23 @@ final class Responses {
         }
     }
 
+    /** A whole response, off the heap, for a connection that is closed with its request unparsed. */
+    static ByteBuffer unreadRefusal(Refused refused) {
+        ByteBuffer body = new Bodies().refusal(refused);
+        byte[] length = lines("Content-Length: " + body.remaining(), "");
+        return ByteBuffer.allocateDirect(Status.UNAVAILABLE.line.length
+                        + REFUSED.length
+                        + CLOSE.length
+                        + length.length
+                        + body.remaining())
+                .put(Status.UNAVAILABLE.line)
+                .put(REFUSED)
+                .put(CLOSE)
+                .put(length)
+                .put(body)
+                .flip();
+    }
+
     void readiness(ResponseWriter out, PendingRequest to, @Nullable Refused unready) {
         if (unready == null) {
             write(out, to, Status.OK, UNNAMED, bodies.health("ready"));

@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -104,6 +105,14 @@ public final class TestGateway implements AutoCloseable, TipProofs {
 
     public void awaitReady(int replicas) {
         TestServer.eventually().until(() -> metric("replicas_ready") == replicas);
+    }
+
+    /** Holds the hub's thread until the result is closed. With one thread, that is the whole gateway. */
+    public AutoCloseable stall() {
+        Semaphore pause = new Semaphore(0);
+        hub.execute(pause::acquireUninterruptibly);
+        TestServer.eventually().until(pause::hasQueuedThreads);
+        return pause::release;
     }
 
     /** Makes the hub believe that answers have been slow enough for this delay. */
