@@ -96,6 +96,8 @@ class GatewayTest {
     void everyAnswerEchoesItsOwnRequestUnderHedgesResetsAndNewTips() throws Exception {
         first.mood = Mood.ERRATIC;
         second.mood = Mood.ERRATIC;
+        // Retries of so many refusals would leave nothing for hedges.
+        front.fillBudget();
         AtomicLong epoch = new AtomicLong(1);
         front.tip = () -> tip(epoch.get());
         AtomicInteger answered = new AtomicInteger();

@@ -213,7 +213,7 @@ final class ScriptedReplica implements AutoCloseable {
     private Mood drawMood() {
         int draw = random.nextInt(200);
         if (draw == 1) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(40));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
         }
         return draw == 0 ? Mood.HANGING_UP : draw < 20 ? Mood.REFUSING : draw < 60 ? Mood.ERRATIC : Mood.ANSWERING;
     }

@@ -115,6 +115,10 @@ public final class TestGateway implements AutoCloseable, TipProofs {
         return pause::release;
     }
 
+    void fillBudget() {
+        hub.submit(() -> gateway.hub.budget().earn(1_000_000)).syncUninterruptibly();
+    }
+
     /** Makes the hub believe that answers have been slow enough for this delay. */
     void hedgeAfter(long nanos) {
         Hedging hedging = gateway.hub.forwarder.hedging;
