@@ -9,7 +9,7 @@ final class ReplyClock {
     static final long NO_WORK = -1;
 
     /** A turn that takes long gets a write this often, so that its replica is not taken for a silent one. */
-    private static final int SLOTS_BETWEEN_WRITES = 10;
+    private static final int SLOTS_BETWEEN_WRITES = 5;
 
     /** What is said after the receipt waits this long beyond the link's next turn, since a gateway with no call does not take it. */
     private static final int SLOTS_PAST_TURN = 2;

@@ -7,16 +7,16 @@ import java.util.concurrent.TimeUnit;
  * that slot ends. So packets stop growing with the load, and frames grow instead. Pure; that loop owns it.
  */
 public final class Slots {
-    /** A frame and its reply cost a small machine about 0.35 ms, so they take under a fifth of its core. */
-    static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** On a host with no idle time. A frame and its reply cost a small machine about 0.35 ms, so they take under a tenth of its core. */
+    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** Where calls are cheap, packets are too. A frame of this many calls costs little more than the calls do. */
-    private static final int MOST_CALLS = 32;
+    /** Where calls are cheap, packets are too. So the longest slot is the time of this many calls at most. */
+    private static final int MOST_CALLS = 128;
 
-    /** A host with more idle time books nothing, and one with half as much books whole slots. */
+    /** A host with more idle time books nothing. With less, slots grow evenly. */
     private static final double FREE_OVER_IDLE = 0.6;
 
-    /** With over 50 loaded links, frames come more often than slots, so that calls still end before their clients ask again. */
+    /** With over 25 loaded links, frames come more often than slots, so that calls still end before their clients ask again. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private long bookedNanos;
@@ -27,7 +27,7 @@ public final class Slots {
 
     /** The length of a slot on a host with that share of idle time, whose calls take that long. */
     public static long lengthNanos(double idleShare, long callNanos) {
-        double part = Math.clamp(2 - 2 * idleShare / FREE_OVER_IDLE, 0, 1);
+        double part = Math.clamp(1 - idleShare / FREE_OVER_IDLE, 0, 1);
         return (long) (part * Math.min(LONGEST_NANOS, MOST_CALLS * callNanos));
     }
 

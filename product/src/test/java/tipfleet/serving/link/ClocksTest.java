@@ -23,8 +23,9 @@ class ClocksTest {
     @Test
     void slotsAreLongOnlyOnABusyHostWithSlowCalls() {
         assertThat(Slots.lengthNanos(0.7, MILLISECOND)).isZero();
-        assertThat(Slots.lengthNanos(0.2, MILLISECOND)).isEqualTo(Slots.LONGEST_NANOS);
-        assertThat(Slots.lengthNanos(0.2, 10_000)).isLessThan(Slots.LONGEST_NANOS / 4);
+        assertThat(Slots.lengthNanos(0.3, MILLISECOND)).isEqualTo(SLOT);
+        assertThat(Slots.lengthNanos(0, MILLISECOND)).isEqualTo(2 * SLOT);
+        assertThat(Slots.lengthNanos(0, 10_000)).isLessThan(SLOT);
     }
 
     @Test

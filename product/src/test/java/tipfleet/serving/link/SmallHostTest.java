@@ -84,7 +84,7 @@ class SmallHostTest {
 
             host.run(5, rate);
 
-            assertThat(host.packets).isLessThanOrEqualTo((int) (2 * 5.1e9 / Slots.LONGEST_NANOS));
+            assertThat(host.packets).as("packets in 5 s").isLessThanOrEqualTo(5100);
         }
     }
 
