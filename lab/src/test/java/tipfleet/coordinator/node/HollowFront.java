@@ -9,7 +9,7 @@ import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.Network;
-import tipfleet.serving.link.MergedPolls;
+import tipfleet.serving.control.MergedPolls;
 
 /** A gateway's or a replica's real polls over real links, with nothing to answer. */
 public final class HollowFront implements AutoCloseable {

@@ -44,8 +44,8 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.serving.answer.Loops;
+import tipfleet.serving.control.RosterRelay;
 import tipfleet.serving.http.Upgrade;
-import tipfleet.serving.link.RosterRelay;
 
 /** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
 public final class HollowReplica implements SessionEffects, AutoCloseable {

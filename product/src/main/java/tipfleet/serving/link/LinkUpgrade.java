@@ -13,6 +13,7 @@ import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.DiskSearches;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.http.ProtocolSwitch;
 import tipfleet.serving.http.Upgrade;
 
 /** Lets the fleet's gateways open links on a replica's query port. */

@@ -16,7 +16,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
-import tipfleet.serving.link.ProtocolSwitch;
+import tipfleet.serving.http.ProtocolSwitch;
 import tipfleet.storage.needs.SearchFrames;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;

@@ -8,8 +8,8 @@ import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.DiskSearches;
+import tipfleet.serving.http.ProtocolSwitch;
 import tipfleet.serving.http.Upgrade;
-import tipfleet.serving.link.ProtocolSwitch;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 

@@ -136,8 +136,8 @@ class LinkTest {
 
     @Test
     void linkHoldsOnlySoManySuspendedCalls() throws Exception {
-        IntStream.rangeClosed(0, GatewayLink.MOST_SUSPENDED).forEach(_ -> pair.send());
-        for (int i = 0; i < GatewayLink.MOST_SUSPENDED; i++) {
+        IntStream.rangeClosed(0, LinkCall.MOST_SUSPENDED).forEach(_ -> pair.send());
+        for (int i = 0; i < LinkCall.MOST_SUSPENDED; i++) {
             assertThat(suspend(pair.arrived.take())).isNotDone();
         }
 

@@ -1,4 +1,4 @@
-package tipfleet.serving.link;
+package tipfleet.serving.control;
 
 import io.netty.channel.EventLoop;
 import java.util.Objects;
@@ -9,6 +9,7 @@ import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.LinkHandler;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Service;
+import tipfleet.serving.http.ProtocolSwitch;
 
 /** Keeps a link to one replica's query port at a time, or to none. Its loop owns it. */
 final class UpgradeDialer<U, D> {

@@ -1,4 +1,4 @@
-package tipfleet.serving.link;
+package tipfleet.serving.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -35,7 +35,7 @@ public class ProtocolSwitch extends ByteToMessageDecoder {
     }
 
     /** The same, for a channel that goes on as a service's link on that loop. */
-    static <U, D> void acceptOn(EventLoop loop, Channel channel, Network network, Service.Offer<U, D> offer) {
+    public static <U, D> void acceptOn(EventLoop loop, Channel channel, Network network, Service.Offer<U, D> offer) {
         Service<U, D> service = offer.service();
         Transport.continueOn(loop, channel, moved -> {
             accept(moved, service.name());

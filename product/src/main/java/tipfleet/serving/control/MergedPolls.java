@@ -1,4 +1,4 @@
-package tipfleet.serving.link;
+package tipfleet.serving.control;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -23,6 +23,7 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Loops;
+import tipfleet.serving.http.ProtocolSwitch;
 import tipfleet.serving.http.Upgrade;
 
 /**
