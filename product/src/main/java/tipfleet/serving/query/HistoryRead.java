@@ -10,7 +10,11 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.ethereum.TransferRules;
 import tipfleet.storage.index.EventKeys;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ScanRange;
+import tipfleet.storage.search.NotCoveredException;
+import tipfleet.storage.search.QueryReads;
+import tipfleet.storage.store.NotIndexedException;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -37,14 +41,30 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
         ScanRange range = paging.range(chain);
         PageBuilder<StoredTransaction> page = PageBuilder.ofTransactions(paging.limit());
         if (!range.isEmpty()) {
-            List<StoredTransaction> found =
-                    onePage(wantsMore -> chain.snapshot().history(address, range, wantsMore));
+            List<StoredTransaction> found;
+            try {
+                found = onePage(wantsMore -> chain.snapshot().history(address, range, wantsMore));
+            } catch (NotCoveredException stop) {
+                if (withDerived && !range.ascending() && QueryReads.lacksEntriesOf(Indexes.HISTORY)) {
+                    lookAheadInDerived(chain, range);
+                }
+                throw stop;
+            }
             if (withDerived && found.addAll(derived(chain, range, found))) {
                 found.sort(range.ascending() ? OLDEST_FIRST : OLDEST_FIRST.reversed());
             }
             boolean _ = found.stream().allMatch(page::offer);
         }
         return page.build(paging::at, chain.historyFrom(paging.heights()));
+    }
+
+    /** The derived list will be read as far down as the published one, so its needs go in the same rounds. */
+    private void lookAheadInDerived(ChainView chain, ScanRange range) {
+        try {
+            var _ = derived(chain, range, List.of());
+        } catch (NotIndexedException _) {
+            // The page may end above the heights that the index lacks.
+        }
     }
 
     /** What a page would take from that source, with the item that it would turn away. */

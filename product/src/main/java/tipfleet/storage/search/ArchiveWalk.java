@@ -73,25 +73,42 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
         try {
             return new Findings(found, walk(bases));
         } catch (NotCoveredException e) {
-            if (search.kind().isHashed()) {
-                bases.forEach(this::askAhead);
-            }
+            askAhead(bases);
             throw e;
         }
     }
 
-    /** A hash that is not on this disk is most often absent or old, so the bases are asked in the same round as the newer runs. */
-    private void askAhead(SortedRun base) {
-        ScanRange range = search.range().from(base.last());
-        if (base.covers(range.start())
-                && !places.local().has(base.partOf(search.key().point()))) {
-            var _ = ask(needOfHead(base, search.over(range)));
+    /**
+     * A key that the newest runs have not settled is most often quiet, absent or old. So the next base is asked in the same round as the
+     * runs above it. A hash is in one place at most, and all its bases are asked.
+     */
+    private void askAhead(List<SortedRun> basesNewestFirst) {
+        for (SortedRun base : search.range().ascending() ? List.<SortedRun>of() : basesNewestFirst) {
+            ScanRange range = search.range().from(base.last());
+            if (range.isEmpty() || !base.covers(range.start())) {
+                continue;
+            }
+            if (!places.local().has(base.partOf(search.key().point()))) {
+                var _ = ask(needOfHead(base, search.over(range)));
+            }
+            if (!search.kind().isHashed()) {
+                return;
+            }
         }
     }
 
-    /** A rising search comes to the head's entries last, if at all, so they are not followed. */
+    /**
+     * A rising search comes to the head's entries last, if at all, so they are not followed. A falling one with nothing to follow asks for
+     * all the base's heights, so that a query can ask before it knows how far down it will read.
+     */
     private Need.InRun needOfHead(SortedRun base, Search rest) {
-        return new Need.InRun(rest, base, catalog.shards(), rest.range().ascending() ? null : sequel);
+        ScanRange range = rest.range();
+        if (range.ascending()) {
+            return new Need.InRun(rest, base, catalog.shards(), null);
+        }
+        long bottom = sequel == null ? base.first() : range.bottom();
+        Search asked = rest.over(new ScanRange(bottom, range.top(), false, range.pastIndex(), range.limit()));
+        return new Need.InRun(asked, base, catalog.shards(), sequel);
     }
 
     /** While a part of the base is being mended, a search of a few runs reads those. One of all history is refused. */
@@ -103,8 +120,10 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
         }
         Need.InRun need = needOfHead(base, rest);
         Supply supply = ask(need);
-        if (supply instanceof Supply.BaseHead found) {
-            return found.head();
+        if (supply instanceof Supply.BaseHead met) {
+            List<RunEntry> wanted = new ArrayList<>(met.head().newest());
+            wanted.removeIf(entry -> !rest.range().contains(entry.height()));
+            return new Head(wanted, met.head().older());
         }
         UnreadPartException unread = unread(need, supply);
         long runs = catalog.runs(rest.kind()).stream()

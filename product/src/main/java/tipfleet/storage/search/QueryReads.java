@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.CurrentClient;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.index.Index;
 
 /**
  * What one query lacks, and what it has learned so far. A read that lacks something notes a {@link Need} here, and throws {@link
@@ -111,6 +112,12 @@ public final class QueryReads {
     public static boolean mayWait() {
         QueryReads reads = current();
         return reads != null && reads.waiter != null;
+    }
+
+    /** Whether the present run has noted a search of that index as a need. */
+    public static boolean lacksEntriesOf(Index kind) {
+        QueryReads reads = current();
+        return reads != null && reads.round != null && reads.round.searches(kind);
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import tipfleet.storage.index.Index;
 
 /** All that a query lacked when it stopped: needs, and work of the replica's other threads. It is started once. */
 public final class Round {
@@ -116,6 +117,16 @@ public final class Round {
         if (!work.contains(other)) {
             work.add(other);
         }
+    }
+
+    boolean searches(Index kind) {
+        for (Need need : needs) {
+            if ((need instanceof Need.AtOwners asked && asked.search().kind().equals(kind))
+                    || (need instanceof Need.InRun read && read.search().kind().equals(kind))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean awaitsWork() {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -193,14 +194,17 @@ class SuspensionTest {
         byte[] body = Stream.generate(() -> call).limit(50).toList().toString().getBytes(UTF_8);
         replica.snapshot.duringRead = () -> own.readArchive(1);
 
-        List<Caller> callers = Stream.generate(
-                        () -> ask(new Call(Route.Rpc.UNPARSED, "/rpc", "", Bytes.wrap(body), CLIENT, farOff), link))
-                .limit(20)
-                .toList();
+        List<Caller> callers = new ArrayList<>();
+        // One at a time, since a call that waits half a second for a thread is refused.
+        while (callers.size() < 20) {
+            callers.add(ask(new Call(Route.Rpc.UNPARSED, "/rpc", "", Bytes.wrap(body), CLIENT, farOff), link));
+            eventually().until(() -> link.rounds.size() == callers.size());
+        }
 
-        eventually().until(() -> link.rounds.size() == callers.size());
-        link.release();
-        assertThat(callers).allMatch(caller -> caller.outcome().startsWith("200"));
+        for (int i = 0; i < callers.size(); i++) {
+            link.rounds.get(i).result().complete(List.of(new Supply.Content(Bytes.EMPTY)));
+            assertThat(callers.get(i).outcome()).startsWith("200");
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,11 +13,19 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Router;
+import tipfleet.serving.query.ChainView;
 import tipfleet.storage.duty.Duties;
+import tipfleet.storage.index.Indexes;
 import tipfleet.storage.needs.Keepers;
 import tipfleet.storage.needs.NeedMeeter;
+import tipfleet.storage.search.Need;
 import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
 import tipfleet.storage.search.PeerSearch;
@@ -91,5 +100,19 @@ class GatewayNeedsTest {
 
         assertThat(accounts.rounds()).hasSizeBetween(1, 2);
         assertThat(accounts.rounds().getFirst()).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void aQuietAccountsHistoryAsksForTheRunsAndBasesOfBothItsListsInOneRound() {
+        ChainView chain = new ChainView(snapshot, Finality.NONE, 0, FeatureLevel.SUPPORTED);
+        var route =
+                (Route.Query<?>) Router.route(HttpMethod.GET, "/v1/accounts/" + new Address(4, 5, 6) + "/transactions");
+
+        var page = Suspensions.run(gateway, () -> route.read().run(chain));
+
+        assertThat(page.rounds()).hasSize(1);
+        assertThat(page.rounds().getFirst())
+                .map(need -> ((Need.InRun) need).run().kind())
+                .contains(Indexes.HISTORY, Indexes.HISTORY.base(), Indexes.EVENTS, Indexes.EVENTS.base());
     }
 }
