@@ -26,6 +26,13 @@ groups:
         annotations:
           summary: A zone is down or slow, or the fleet would not outlast the loss of one.
 
+      - alert: TipfleetTooManyGateways
+        expr: max(tipfleet_fleet_gateways_per_cell) > 12
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value }} gateways share one cell of replicas. Run fewer, with more cores each.'
+
       - alert: TipfleetTipOld
         # A quiet ledger looks the same. Keep the limit at several block intervals.
         expr: min(tipfleet_fleet_tip_age_seconds) > 60
@@ -162,6 +169,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The archive refuses to give an object, as it does one in cold storage; a replica's log names it.
+
+      - alert: TipfleetGatewayCannotReadArchive
+        # The second finds keys or a folder that give the marker but not the history.
+        expr: tipfleet_gateway_archive_trouble == 1 or sum without (need, outcome) (rate(tipfleet_gateway_needs_total{outcome="declined"}[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the archive, so its replicas do, and carry fewer queries. Check its --archive and keys."
 
       - alert: TipfleetReplicaTrouble
         expr: tipfleet_replica_import_trouble == 1 or tipfleet_replica_damaged_blocks > 0

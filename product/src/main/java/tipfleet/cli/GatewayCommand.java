@@ -1,5 +1,6 @@
 package tipfleet.cli;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.URI;
@@ -32,21 +33,25 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.serving.control.MergedPolls;
 import tipfleet.serving.gateway.Gateway;
+import tipfleet.serving.gateway.GatewayArchive;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.http.TrustedProxies;
-import tipfleet.serving.link.MergedPolls;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.upstream.Upstream;
 import tipfleet.serving.websocket.WebSocketUpgrade;
+import tipfleet.storage.archive.ArchiveLocation;
+import tipfleet.storage.archive.ObjectStore;
 
 @Command(
         name = "gateway",
         description = {
             "Run a load balancer, which hides refusing, dead and stalling replicas.",
-            "It keeps no state, so run as many as the traffic needs. It learns the replicas from the coordinator, unless --urls or --urls-file names them."
+            "It keeps no state, so run as many as the traffic needs. It learns the replicas from the coordinator, unless --urls or --urls-file names them.",
+            "With --archive it fetches old history for its replicas, which then carry far more queries. It only reads there, so give it keys that can do no more."
         })
 final class GatewayCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayCommand.class);
@@ -70,7 +75,10 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--port", defaultValue = "8080", description = "The port to listen on.")
     private int port;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: a third of the cores, but from 2 to 4.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Threads that serve clients. Default: a third of the cores, but from 2 to 4.")
     private @Nullable Integer threads;
 
     @Option(
@@ -79,6 +87,9 @@ final class GatewayCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Clients' connections; further ones are refused.")
     private int connections;
+
+    @Mixin
+    private ArchiveOptions archive;
 
     @Mixin
     private ZoneOption zone;
@@ -135,19 +146,33 @@ final class GatewayCommand implements Callable<Integer> {
         }
         Seats seats = seats();
         Network network = network();
+        ObjectStore store = archive.given().map(ArchiveLocation::open).orElse(null);
+        if (store == null) {
+            LOG.info("this gateway has no --archive, so its replicas fetch old history by themselves");
+        }
         Lifecycle.run(() -> {
             Resources open = new Resources();
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
-            TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
+            EventLoop hub = (loops == 1 ? group : Transport.eventLoops("hub", 1)).next();
+            open.add(() -> Transport.stop(hub.parent()));
+            TipPolls polls = open.add(TipPolls.start(network, hub, seats));
             open.add(new MovedSeatSearch(network, group.next(), seats));
             Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
             var extensions = new Gateway.Extensions(
-                    (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
+                    (loop, fleet) -> node == null ? fleet : node.inFrontOf(fleet, loop),
                     List.of(new WebSocketUpgrade()));
+            GatewayArchive history = store == null ? null : open.add(new GatewayArchive(store, network.fleet()::id));
             AtomicBoolean rewinding = new AtomicBoolean();
             Gateway gateway = open.add(new Gateway(
-                    settings, network, TipProofs.of(polls, rewinding::get), extensions, group, System::nanoTime));
+                    settings,
+                    network,
+                    TipProofs.of(polls, rewinding::get),
+                    extensions,
+                    history,
+                    group,
+                    hub,
+                    System::nanoTime));
             open.add(
                     list != null
                             ? follow(list, gateway)

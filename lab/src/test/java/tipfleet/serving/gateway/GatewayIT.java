@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoopGroup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
@@ -21,6 +24,13 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.protocol.shard.Cells;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.blockjson.BlockJson;
@@ -61,6 +71,32 @@ class GatewayIT {
             }
 
             awaitMetric(port, "load_ratio 1.0");
+        }
+    }
+
+    @Test
+    void coordinatorRaisesAnAlarmWhileOverTwelveGatewaysShareACell() throws Exception {
+        EventLoopGroup loop = Transport.eventLoops("gateways", 1);
+        try (LocalFleet fleet = start("ours", 1, settings -> settings);
+                ApiClient api = new ApiClient(fleet.credentials());
+                Resources gateways = new Resources()) {
+            Network network = Network.loopback(fleet.credentials());
+            Supplier<LoadLinks> reporting =
+                    () -> new LoadLinks(network, loop.next(), fleet.file().seats(), () -> 0, () -> 0, _ -> {});
+            Stream.generate(reporting).limit(Cells.MOST_GATEWAYS).forEach(gateways::add);
+            Callable<Boolean> alarmed = () -> api
+                    .get(api.uri(fleet.node("coordinator-0").endpoint(), "/v1/fleet"), FleetView.class, Child.PATIENCE)
+                    .alarms()
+                    .stream()
+                    .anyMatch(alarm -> alarm.code().equals("too_many_gateways"));
+
+            try (LoadLinks _ = reporting.get()) {
+                soon().until(alarmed);
+            }
+
+            soon().until(() -> !alarmed.call());
+        } finally {
+            Transport.stop(loop);
         }
     }
 

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.serving.admission.ImportState;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 
@@ -25,11 +24,6 @@ public interface Backend {
 
     /** The port has refused a request for lack of time. It may sleep, since refusals too must leave imports theirs. */
     default void refusedUnread() {}
-
-    /** Only a replica has any. */
-    default ImportState imports() {
-        return ImportState.CURRENT;
-    }
 
     /** Finds out whether it is {@link #ready}, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
     default void checkReady(Consumer<Boolean> callback) {

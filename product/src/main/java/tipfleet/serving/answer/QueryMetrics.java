@@ -44,8 +44,6 @@ public final class QueryMetrics {
 
     private final AtomicInteger failures = new AtomicInteger();
 
-    final Counter coldCalls;
-
     /** The port's open connections. */
     public final AtomicInteger connections = new AtomicInteger();
 
@@ -54,7 +52,6 @@ public final class QueryMetrics {
         responses = counter("tipfleet_query_responses_total", "Responses sent", "route", "status");
         refusals = counter("tipfleet_query_refusals_total", "Retryable refusals", "reason");
         dropped = counter("tipfleet_query_dropped_connections_total", "Connections closed for a limit", "reason");
-        coldCalls = counter("tipfleet_query_cold_calls_total", "Calls that left the event loop to wait for the disk");
         gateWait = Histogram.builder()
                 .name("tipfleet_query_gate_wait_seconds")
                 .help("How long requests waited for the tip to be confirmed")
@@ -99,14 +96,18 @@ public final class QueryMetrics {
         return Refusals.FAILED;
     }
 
-    void waitedForGate(int requests, long nanos) {
+    public void waitedForGate(int requests, long nanos) {
         for (int i = 0; i < requests; i++) {
             gateWait.observe(nanos / 1e9);
         }
     }
 
     public void dropped(String reason) {
-        dropped.labelValues(reason).inc();
+        dropped(reason, 1);
+    }
+
+    public void dropped(String reason, int connections) {
+        dropped.labelValues(reason).inc(connections);
     }
 
     /** Everything in the replica's registry, as Prometheus text. */
@@ -114,7 +115,7 @@ public final class QueryMetrics {
         return Metrics.text(registry);
     }
 
-    private Counter counter(String name, String help, String... labels) {
+    public Counter counter(String name, String help, String... labels) {
         return Counter.builder()
                 .name(name)
                 .help(help)
@@ -123,7 +124,7 @@ public final class QueryMetrics {
                 .register(registry);
     }
 
-    private static String labelOf(Route route) {
+    public static String labelOf(Route route) {
         return switch (route) {
             case Route.Rpc _ -> "rpc";
             case Route.Translated translated -> translated.label();

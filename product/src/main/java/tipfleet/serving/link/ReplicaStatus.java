@@ -1,42 +1,56 @@
 package tipfleet.serving.link;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 
 /**
- * What a replica tells its gateways about itself.
+ * What a replica tells its gateways about itself. The frame that carries it is also the receipt for a turn.
  *
- * @param ticks how many to leave between two writes: see {@link PacketRate}
  * @param level the {@link FeatureLevel} that it answers at
+ * @param lostRefusal what clients are told while the ledger is lost
  */
-record ReplicaStatus(boolean ready, LedgerStatus ledger, int ticks, int level, Refused lostRefusal) {
+record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lostRefusal) {
     static final ReplicaStatus UNKNOWN =
-            new ReplicaStatus(false, LedgerStatus.FOLLOWED, 0, FeatureLevel.BASE, Refusals.LEDGER_LOST);
+            new ReplicaStatus(false, LedgerStatus.FOLLOWED, FeatureLevel.BASE, Refusals.LEDGER_LOST);
 
-    static ReplicaStatus read(ByteBuf fields) {
+    /** Reads a status, and tells the clock if it is a receipt. */
+    static ReplicaStatus read(ByteBuf fields, LinkClock clock) {
         boolean ready = fields.readBoolean();
         boolean warns = fields.readBoolean();
-        int ticks = fields.readByte();
-        // Release 0.6.0 ends the frame here.
-        boolean lost = fields.isReadable() && fields.readBoolean();
-        int level = fields.isReadable() ? fields.readUnsignedByte() : FeatureLevel.BASE;
-        // The next byte says whether it was asked for, and is the caller's to read.
-        Refused refusal = fields.readableBytes() > 1
-                ? new Refused(
-                        Refusals.LEDGER_LOST.code(),
-                        LinkFrames.readText(fields.slice().skipBytes(1)))
+        long coarseWaitNanos = MILLISECONDS.toNanos(fields.readByte());
+        LedgerStatus ledger = LedgerStatus.of(warns, fields.readBoolean());
+        int level = fields.readUnsignedByte();
+        boolean isReceipt = fields.readBoolean();
+        if (isReceipt && fields.isReadable()) {
+            clock.receipt(MICROSECONDS.toNanos(fields.readInt()), MICROSECONDS.toNanos(fields.readUnsignedInt()));
+        } else if (isReceipt) {
+            clock.receipt(coarseWaitNanos, 0);
+        }
+        Refused lostRefusal = fields.isReadable()
+                ? new Refused(Refusals.LEDGER_LOST.code(), LinkFrames.readText(fields))
                 : Refusals.LEDGER_LOST;
-        return new ReplicaStatus(ready, LedgerStatus.of(warns, lost), ticks, level, refusal);
+        return new ReplicaStatus(ready, ledger, level, lostRefusal);
     }
 
-    /** @param asked whether it is the reply to a ping, so that the gateway can time the round trip */
-    void write(ByteBuf out, boolean asked) {
+    /** What a receipt tells a gateway of feature level 3: how long to wait, and how long the replica had its turn. */
+    record Times(long waitNanos, long heldNanos) {}
+
+    void write(ByteBuf out, boolean isReceipt, @Nullable Times times) {
         int start = LinkFrames.begin(out, LinkFrames.STATUS);
-        out.writeBoolean(ready).writeBoolean(ledger.warns()).writeByte(ticks);
-        out.writeBoolean(ledger == LedgerStatus.LOST).writeByte(level).writeBoolean(asked);
+        out.writeBoolean(ready).writeBoolean(ledger.warns()).writeByte(0);
+        out.writeBoolean(ledger == LedgerStatus.LOST).writeByte(level).writeBoolean(isReceipt);
+        if (times != null) {
+            out.writeInt((int) NANOSECONDS.toMicros(times.waitNanos()));
+            out.writeInt((int) NANOSECONDS.toMicros(times.heldNanos()));
+        }
         if (!lostRefusal.equals(Refusals.LEDGER_LOST)) {
             LinkFrames.writeText(out, lostRefusal.message());
         }

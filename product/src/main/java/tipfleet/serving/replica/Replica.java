@@ -37,15 +37,14 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
-import tipfleet.serving.admission.ImportsFirst.Lack;
-import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.control.MergedPolls;
+import tipfleet.serving.control.RosterRelay;
+import tipfleet.serving.executor.SnapshotSource;
 import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
-import tipfleet.serving.link.MergedPolls;
-import tipfleet.serving.link.RosterRelay;
-import tipfleet.serving.peer.OwnerSearches;
+import tipfleet.serving.peer.PeerLinks;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.relay.RelayStorage;
@@ -99,8 +98,7 @@ final class Replica implements AutoCloseable {
         Metrics.diskFree(metrics, data);
         rewind.apply(data.path(), archive);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
-        OwnerSearches peers =
-                parts.add(new OwnerSearches(network, loops.queries().next()));
+        PeerLinks peers = parts.add(new PeerLinks(network, loops.queries().next()));
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
@@ -148,6 +146,7 @@ final class Replica implements AutoCloseable {
         mergedPolls.describeIn(metrics);
         rosterRelay = parts.add(new RosterRelay(network, control, session::rosterRelayed));
         source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT, settings.serveLost());
+        parts.add(source.importsFirst);
         queries = QueryPort.start(
                 settings.id(),
                 listening,
@@ -231,13 +230,7 @@ final class Replica implements AutoCloseable {
         if (session.gate().ready()) {
             relay.yieldToQueries();
         }
-        if (progress.holdings() != null) {
-            source.importsFirst.setHeld(progress.holdings().newest());
-        }
-        source.importsFirst.setMissing(progress.missing(store::has));
-        source.importsFirst.setLacking(Lack.TIP, progress.lacksTip());
-        source.importsFirst.setLacking(Lack.BRANCH, progress.lacksBranch(store::has));
-        source.importsFirst.setLacking(Lack.HEAD, progress.lacksHead());
+        source.importsFirst.setLacking(progress.lacks(store::has));
         String status = report.update(progress);
         if (!reportIfHung()) {
             session.report(progress.holdings(), status, describe(progress.lost(), progress.chain()));

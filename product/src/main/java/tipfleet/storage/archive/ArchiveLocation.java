@@ -1,8 +1,6 @@
 package tipfleet.storage.archive;
 
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -10,9 +8,6 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.core.exception.SdkException;
 import tipfleet.runtime.os.SetupException;
 
 /**
@@ -20,7 +15,7 @@ import tipfleet.runtime.os.SetupException;
  *
  * @param place a folder's absolute path, or {@code s3://BUCKET/PREFIX}
  * @param endpoint null for Amazon's own
- * @param credentialsFile in the format of AWS's shared credentials; null to take the keys from the environment
+ * @param credentialsFile in the format of AWS's shared credentials; null to take them as {@link BucketKeys} says
  */
 public record ArchiveLocation(
         String place,
@@ -63,7 +58,27 @@ public record ArchiveLocation(
         return new S3Store(
                 place,
                 prefix.isEmpty() ? "" : prefix + "/",
-                new S3Requests(bucketUrl(parts.group(1), region), region, credentials(), Clock.systemUTC()));
+                new S3Requests(
+                        bucketUrl(parts.group(1), region),
+                        region,
+                        BucketKeys.provider(place, region, credentialsFile),
+                        Clock.systemUTC()));
+    }
+
+    /**
+     * The same bucket, with keys for nodes that must not be able to write to it. Only the bucket knows what keys may do, so this can refuse
+     * no more than the writers' own.
+     */
+    public ArchiveLocation withReadersKeys(Path file) {
+        if (region == null) {
+            throw new SetupException("keys are for an archive in a bucket, and " + place + " is a folder");
+        }
+        ArchiveLocation readers = s3(place, endpoint, region, file);
+        String writersId = credentialsFile == null ? System.getenv("AWS_ACCESS_KEY_ID") : keyId();
+        if (readers.keyId().equals(writersId)) {
+            throw new SetupException(file + " has the keys that write the archive; give keys that can only read it");
+        }
+        return readers;
     }
 
     /** The options that give a node this location. */
@@ -97,22 +112,7 @@ public record ArchiveLocation(
         return parts.group(2) == null ? "" : parts.group(2);
     }
 
-    private AwsCredentialsProvider credentials() {
-        if (credentialsFile != null && !Files.isReadable(Path.of(credentialsFile))) {
-            throw new SetupException("cannot read --archive-credentials " + credentialsFile);
-        }
-        try {
-            AwsCredentialsProvider provider = credentialsFile == null
-                    ? EnvironmentVariableCredentialsProvider.create()
-                    : new KeyFile(Path.of(credentialsFile), System::nanoTime);
-            KeyFile.requireSendable(provider.resolveCredentials());
-            return provider;
-        } catch (SdkException | IOException e) {
-            throw new SetupException(
-                    "the archive " + place + " needs keys: set AWS_ACCESS_KEY_ID and"
-                            + " AWS_SECRET_ACCESS_KEY, or give --archive-credentials a file with a [default] profile that has"
-                            + " aws_access_key_id and aws_secret_access_key",
-                    e);
-        }
+    private String keyId() {
+        return BucketKeys.fixed(place, credentialsFile).resolveCredentials().accessKeyId();
     }
 }

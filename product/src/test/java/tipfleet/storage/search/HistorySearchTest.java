@@ -1,0 +1,115 @@
+package tipfleet.storage.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.catalog.ArchivedCatalogs;
+import tipfleet.storage.catalog.FleetStanding;
+import tipfleet.storage.catalog.LogWitness;
+import tipfleet.storage.duty.Duties;
+import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.parts.ArchivedRuns;
+import tipfleet.storage.parts.LocalRuns;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunKey;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.Segment;
+
+class HistorySearchTest {
+    private static final List<String> IDS = List.of("a", "b");
+    private static final Duties DUTIES = new Duties("a", Owners.of(IDS), IDS);
+    private static final int BRANCH = 7;
+    private static final Hash HASH = new Hash(1, 2, 3, 4);
+    private static final Shards SHARDS = new Shards(1);
+    private static final Segment SEGMENT = new Segment(
+            List.of(new Settled(0, new BlockInfo(new BlockHeader(0, HASH, HASH, 0, 0), 1000, HASH), false)));
+    private static final Catalog CATALOG =
+            Catalog.EMPTY.with(SEGMENT, SHARDS, RunPolicy.DEFAULT.cut(SEGMENT, SHARDS, true, true));
+
+    @ParameterizedTest
+    @CsvSource({"false,100,100", "true,1,20"})
+    void peersAreSeldomAskedForWhatTheWholeFleetHasEvicted(
+            boolean outgrown, long least, long most, @TempDir Path folder) throws IOException {
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = need -> need instanceof Need.AtOwners asked
+                ? new Supply.Entries(Findings.none(asked.search()), Supply.Extras.NONE)
+                : Supply.Failure.UNAVAILABLE;
+        HistorySearch remote = search(folder, source, outgrown);
+
+        LongStream.range(0, 100).forEach(key -> searchInVain(remote, key));
+
+        assertThat(source.rounds.stream()
+                        .filter(round -> round.needs().getFirst() instanceof Need.AtOwners)
+                        .count())
+                .isBetween(least, most);
+    }
+
+    @Test
+    void findingsThatAreIncompleteNeverProveAbsenceAndOwnersAreAskedOnTheReplicasBranch(@TempDir Path folder)
+            throws IOException {
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = _ -> new Supply.Entries(new Findings(List.of(), 0), Supply.Extras.NONE);
+
+        searchInVain(search(folder, source, false), 1);
+
+        assertThat(source.rounds)
+                .flatMap(HeldNeeds.Asked::needs)
+                .satisfiesExactly(
+                        first -> assertThat(((Need.AtOwners) first).search().branch())
+                                .isEqualTo(BRANCH),
+                        second -> assertThat(((Need.InRun) second).run())
+                                .isEqualTo(CATALOG.runs(Indexes.BALANCES)
+                                        .getFirst()
+                                        .run()));
+    }
+
+    private static HistorySearch search(Path folder, NeedSource source, boolean outgrown) throws IOException {
+        return new HistorySearch(
+                new LocalRuns(folder, 8, Indexes.STANDARD),
+                new ArchivedRuns(new FakeObjectStore()),
+                catalogs(),
+                HistoryTiming.DEFAULT,
+                source,
+                () -> BRANCH,
+                () -> outgrown);
+    }
+
+    private static ArchivedCatalogs catalogs() {
+        FakeObjectStore archive = new FakeObjectStore();
+        return new ArchivedCatalogs(
+                archive, new FleetStanding(archive, _ -> LogWitness.Testimony.CANNOT_SAY), CATALOG, Indexes.STANDARD);
+    }
+
+    private static void searchInVain(HistorySearch remote, long key) {
+        Search search = new Search(
+                Indexes.BALANCES,
+                new RunKey(key, Bytes.wrap(new Address(0, key, 0).toBytes())),
+                0,
+                Search.WHOLE_BLOCK,
+                0,
+                1);
+        assertThatThrownBy(() -> QueryReads.waiting(
+                        System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> remote.find(search, SHARDS, DUTIES)))
+                .isInstanceOf(HistoryUnavailableException.class);
+    }
+}
