@@ -58,3 +58,27 @@ A gateway's host was 53 to 73% busy, and about half of that was its tunnel. A fi
 With one link from each gateway, suspended queries and needs met by gateways, what does a call cost a real one-core replica, and does the same fleet carry the loss?
 
 The counts on one machine are as designed, but only real hosts show what packets, stolen time and uneven speeds make of them. The same 45 replicas answer both, since the run passes 450, 900 and 1,350 requests/s for each.
+
+## The new path, first try: the bottleneck moved, and fed itself
+
+This is one run of `aea2b98a`, with the same plan. Gateways had six cores and two threads for clients, and eight hosts served the computed archive at a steady 25 ms. None of 9.4 million answers was wrong or older.
+It took 55 core-hours, with two false starts. **It is void,** since the archive's hosts were full from the peak on. But a real bucket is full at times too, and the fleet did not recover.
+
+| | Usual load | Peak | **The 10 s of the loss** | Zone away | It returns | Usual again |
+| --- | --- | --- | --- | --- | --- | --- |
+| Failed | none | 1.6% | **20%** | 29% | 8.6% | 0.3% |
+| A request's wait, p50; p99 | 11; 144 ms | 79 ms; infinite | 123 ms; infinite | 147 ms; infinite | 82 ms; infinite | 32 ms; 2.5 s |
+| From a post until half; 90%; all hold the median block, s | 1.67; 1.70; 1.93 | 1.89; 2.00; 2.33 | 1.49; 1.56; 1.62 | 1.77; 1.81; 2.06 | 1.62; 1.66; 1.83 | 1.71; 1.72; 1.81 |
+| A surviving replica's host, busy: median; busiest | 63; 83% | 94; 99% | 94; 100% | 81; 93% | 85; 91% | 71; 86% |
+| Its packets a second | 1,610 | 1,700 | 1,350 | 1,370 | 1,550 | 1,710 |
+| A gateway's reads of the archive, a second | 1,110 | 6,600 | 7,730 | 7,690 | 6,730 | 5,310 |
+| Its thread for those; its hub, % of a core | 30; 43 | 83; 68 | 91; 74 | 90; 73 | 81; 69 | 68; 63 |
+| A host of the archive, busy: median | 37% | 86% | 67% | 44% | 84% | 96% |
+
+A replica's packets fell to a third, and no longer grow with the load. It made no search and no read of its own.
+
+Five seconds into the peak, the reads of the archive queued. Calls then spent reads on their first round and failed in the second. The gateway hedged and retried calls that its own queue held up, and clients asked again after 250 ms.
+So the same usual load took 1,110 reads a second before the peak, and 5,310 after it. P3 broke too, with 28 waits of just over 2 s.
+
+One false start was instructive. By a mistake in the rig the gateways had no archive, so replicas met their own needs. That fleet, just restarted, did not leave an overload at the usual load in 80 s.
+Calls that waited for needs had left their windows, and nothing had replaced the limit on them that the old path had.

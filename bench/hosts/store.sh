@@ -9,8 +9,13 @@ door=${stores[1 + index % (${#stores[@]} - 1)]}
 [[ $role != store ]] || door=$host
 s3_endpoint=http://$door:$((port + 2)) aged_port=$((port + 3))
 bucket=(--archive s3://bench/fleet --archive-endpoint "$s3_endpoint")
-# shellcheck disable=SC2034 # `host` gives it to the nodes.
-if [[ $days == 0 ]]; then archive=("${bucket[@]}"); else archive=(--archive s3://aged --archive-endpoint "http://$door:$aged_port"); fi
+# shellcheck disable=SC2034 # `host` gives them to the nodes.
+if [[ $days == 0 ]]; then
+  archive=("${bucket[@]}") gateway_archive=(--archive s3://bench/fleet --archive-endpoint "http://$all_stores:$((port + 2))")
+else
+  archive=(--archive s3://aged --archive-endpoint "http://$door:$aged_port")
+  gateway_archive=(--archive s3://aged --archive-endpoint "http://$all_stores:$aged_port")
+fi
 
 run_store() {
   local weed=("$programs/weed" -logtostderr) master=${stores[0]}:$port.$((port + 10))
