@@ -318,14 +318,22 @@ final class Founding {
             if (!hasRead) {
                 return seeded;
             }
-            ArchiveCall.then(
-                    archive().admit(seed.checkpoint(), new Founder(false, List.of())),
-                    member.host().logThread(),
-                    objection ->
-                            unclaimed = objection.<Progress>map(Abandoned::new).orElse(seeded),
-                    _ -> unclaimed = seeded);
+            advancedAtNanos = now;
+            // An admission tries several listings in turn. One request shows sooner that the archive hangs.
+            unlessArchiveFails(
+                    archive().hasClaim(generation.number()),
+                    seeded,
+                    _ -> unlessArchiveFails(
+                            archive().admit(seed.checkpoint(), new Founder(false, List.of())),
+                            seeded,
+                            objection -> unclaimed =
+                                    objection.<Progress>map(Abandoned::new).orElse(seeded)));
         }
         return unclaimed == null ? new Pending() : unclaimed;
+    }
+
+    private <T> void unlessArchiveFails(CompletableFuture<T> call, Seeded otherwise, Consumer<T> onSuccess) {
+        ArchiveCall.then(call, member.host().logThread(), onSuccess, _ -> unclaimed = otherwise);
     }
 
     private boolean mayGoOnWithoutArchive(boolean restoring, long now) {

@@ -42,6 +42,20 @@ class FoundingTest {
         slow.awaitProgress(30_000);
     }
 
+    @Test
+    void anArchiveThatBeginsToHangAfterTheClaimDelaysTheFoundingByUnder20Seconds() {
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        long foundings = cluster.archive.foundings();
+        cluster.machines.forEach(SimulatedMachine::start);
+        cluster.await("a claim", 5000, () -> cluster.archive.foundings() > foundings);
+        cluster.run(1000);
+
+        cluster.archive.hangs = true;
+
+        cluster.await("a leader", 18_000, () -> cluster.findLeader().isPresent());
+    }
+
     /** A call here stands for three or four requests of 1.2 s. */
     @Test
     void onAVerySlowArchiveTwoNodesRecordWithin30SecondsOfARestart() {

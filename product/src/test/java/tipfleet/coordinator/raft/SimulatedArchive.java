@@ -19,8 +19,13 @@ import java.util.function.Supplier;
 /** Claims and records in simulated time. While it is away, calls fail, and some of their writes land much later. */
 public class SimulatedArchive implements RecoveryArchive {
     private static final long LATEST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     boolean away;
+
+    /** Each request fails after its timeout. */
+    boolean hangs;
+
     boolean readOnly;
     boolean refusesRecords;
     long shortestCallNanos;
@@ -164,6 +169,10 @@ public class SimulatedArchive implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Optional<String>> admit(Checkpoint seed, Founder founder) {
+        if (hangs) {
+            // It lists the catalogs in two ways.
+            return failAfter(2 * TIMEOUT_NANOS);
+        }
         return call(() -> {
             lastReplicasChains = founder.replicasChains();
             if (founder.restoring() && hasGap) {
@@ -179,7 +188,16 @@ public class SimulatedArchive implements RecoveryArchive {
         return readOnly ? CompletableFuture.failedFuture(new IOException("the archive is read-only")) : call(action);
     }
 
+    private <T> CompletableFuture<T> failAfter(long nanos) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        after.accept(() -> result.completeExceptionally(new IOException("the archive gave no answer")), nanos);
+        return result;
+    }
+
     private <T> CompletableFuture<T> call(Supplier<T> action) {
+        if (hangs) {
+            return failAfter(TIMEOUT_NANOS);
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         after.accept(
                 () -> {
