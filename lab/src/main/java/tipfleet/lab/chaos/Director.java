@@ -118,6 +118,10 @@ final class Director {
             log.began(FaultKind.PAUSE, List.of(Step.LEDGER));
             return;
         }
+        if (step.needsBucket()) {
+            testbed.bucket().inject(step, log);
+            return;
+        }
         if (step.hitsArchive()) {
             new ArchiveFaults(testbed, log).inject(step, cue.random());
             return;

@@ -70,6 +70,11 @@ public final class FaultSchedule {
         return alternatingWith("zones.txt", new Random(-seed));
     }
 
+    /** Like {@link #withDisasters}, with a bucket that throttles before each. */
+    public FaultSchedule withBucketFaults(long seed) {
+        return alternatingWith("bucket.txt", new Random(Long.reverse(seed)));
+    }
+
     private FaultSchedule alternatingWith(String catalogue, Random random) {
         List<Episode> disasters = new ArrayList<>(builtIn(catalogue));
         List<Step> overlays =

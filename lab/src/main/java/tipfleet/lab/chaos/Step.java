@@ -19,7 +19,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
     /** Once paused, the ledger stays unreachable until the fleet serves again without it. */
     static final String LEDGER = "ledger";
 
-    /** Takes only the faults that {@link ArchiveFaults} makes. */
+    /** Takes only the faults that {@link ArchiveFaults} and {@link ServedBucket} make. */
     static final String ARCHIVE = "archive";
 
     /** Repeats the episode for every node in turn. */
@@ -31,7 +31,8 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
             "(replica|coordinator|feed|gateway|zone)-[0-9]+|zone|leader-zone|replicas?|all-but-one|leader|follower|quorum|coordinators|feed|gateway|all|"
                     + EACH);
 
-    private static final Set<FaultKind> OF_ARCHIVE = Set.of(FaultKind.PAUSE, FaultKind.OLD_DISK, FaultKind.DAMAGE);
+    private static final Set<FaultKind> OF_ARCHIVE =
+            Set.of(FaultKind.PAUSE, FaultKind.OLD_DISK, FaultKind.DAMAGE, FaultKind.LOSSY);
 
     static Step parse(String text) {
         Matcher words = FORM.matcher(text.strip().replaceAll("\\s+", " "));
@@ -72,6 +73,10 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
 
     boolean hitsArchive() {
         return targets.contains(ARCHIVE);
+    }
+
+    boolean needsBucket() {
+        return kind == FaultKind.LOSSY && hitsArchive();
     }
 
     Step later(Duration by) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Testbed implements AutoCloseable {
     private final HangingDisks hangingDisks;
     private final boolean disksMayHang;
     private final @Nullable WallClocks clocks;
+    private final @Nullable ServedBucket bucket;
     private boolean closed;
 
     Testbed(Sandbox sandbox, FleetSettings settings, FaultSchedule schedule) throws IOException, InterruptedException {
@@ -37,7 +39,9 @@ final class Testbed implements AutoCloseable {
         clocks = schedule.has(FaultKind.CLOCK_STEP)
                 ? new WallClocks(settings.directory().resolve("clocks"))
                 : null;
-        fleet = LocalFleet.open(settings.withOwnAddresses().withGateway().with(Role.REPLICA, "--drills"));
+        bucket = schedule.steps().anyMatch(Step::needsBucket) ? new ServedBucket(settings.directory()) : null;
+        FleetSettings stored = bucket == null ? settings : settings.withArchive(bucket.location());
+        fleet = LocalFleet.open(stored.withOwnAddresses().withGateway().with(Role.REPLICA, "--drills"));
         api = new ApiClient(fleet.credentials());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -88,6 +92,10 @@ final class Testbed implements AutoCloseable {
         return hangingDisks;
     }
 
+    ServedBucket bucket() {
+        return Objects.requireNonNull(bucket, "the archive is a folder");
+    }
+
     void setClock(LocalNode node, Duration offset) throws IOException {
         if (clocks == null) {
             throw new IllegalStateException("the nodes were started with real clocks");
@@ -134,5 +142,8 @@ final class Testbed implements AutoCloseable {
         // A paused node would not act on a request to stop, and nothing of a run's state is worth stopping gently for.
         fleet.nodes().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
         fleet.close();
+        if (bucket != null) {
+            bucket.close();
+        }
     }
 }

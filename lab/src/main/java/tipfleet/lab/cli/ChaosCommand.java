@@ -80,6 +80,12 @@ final class ChaosCommand implements Callable<Integer> {
             description = "Put a restore, an archive that goes back to a backup, or a damaged one before each episode.")
     private boolean disasters;
 
+    @Option(
+            names = "--bucket",
+            description =
+                    "Make the archive a bucket with a large store's waits and stray errors, which throttles before each episode.")
+    private boolean bucket;
+
     @Option(names = "--replicas", paramLabel = "N", description = "How many replicas.")
     private int replicas = 5;
 
@@ -172,6 +178,7 @@ final class ChaosCommand implements Callable<Integer> {
                     : FaultSchedule.parse(Files.readString(script));
             schedule = zones > 1 && script == null ? schedule.withZoneFaults(seed) : schedule;
             schedule = disasters ? schedule.withDisasters(seed) : schedule;
+            schedule = bucket ? schedule.withBucketFaults(seed) : schedule;
             return new ChaosSettings(
                     fleet,
                     LedgerSettings.of(seed, blockBytes, blockInterval)

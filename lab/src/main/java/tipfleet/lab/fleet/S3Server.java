@@ -125,6 +125,11 @@ public final class S3Server implements AutoCloseable {
         return cpuNanos.sum();
     }
 
+    /** Lines that count the requests which its habits have spoiled. */
+    public String troubles() {
+        return "throttled: %s\nstray errors: %s\n".formatted(throttled, strays);
+    }
+
     public long sentBytes() {
         return sentBytes.sum();
     }
@@ -276,7 +281,7 @@ public final class S3Server implements AutoCloseable {
         var target = new QueryStringDecoder(call.uri());
         if (!target.path().startsWith(ROOT)) {
             return target.path().equals("/requests")
-                    ? new Answer(200, counts.get() + "throttled: %s\nstray errors: %s\n".formatted(throttled, strays))
+                    ? new Answer(200, counts.get() + troubles())
                     : Answer.error(404, "NoSuchBucket", "");
         }
         String key = target.path().substring(ROOT.length());

@@ -82,6 +82,30 @@ class ChaosIT {
         assertThat(chaos.err()).contains("followed a fork of 17 blocks");
     }
 
+    /** A step of the feed's clock impairs nothing, and lets history grow until it is evicted. */
+    @Test
+    void aBucketThatThrottlesAndFailsBreaksNoPromise() throws Exception {
+        Path script = Files.writeString(directory.resolve("script.txt"), """
+                clock-step feed for 25s by 1s
+                lossy archive for 8s + 2s kill leader for 2s
+                clock-step feed for 6s by 1s
+                """);
+
+        Launcher.Result chaos = Launcher.run(
+                "chaos",
+                "--dir",
+                directory.resolve("run"),
+                "--script",
+                script,
+                "--block-size=115KB",
+                "--replicas=3",
+                "--rate=300",
+                "--exports=2");
+
+        assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
+        assertThat(chaos.err()).containsPattern("throttled: [1-9][0-9]*, stray errors: [1-9]");
+    }
+
     /** With no new blocks, only the replica's own word can take it out. */
     @Test
     void aReplicaWhoseDiskHangsRefusesPromptlyAndStopsBeingAHolder() throws Exception {
