@@ -28,7 +28,7 @@ In one run of five blocks a second for 270 s, the tip ended 0.2 s behind, with 1
 ## Throttling
 
 Each request had three attempts. With a third throttled, one in 27 failed, and a step of sealing needs hundreds to succeed. Remembering each step's progress would touch every
-job. Ten attempts, for 429 and 503 alone, leave one failure in 59,000.
+job. Ten attempts, for 429 and 503 alone, leave one failure in 59,000. Queries' reads have [a budget](bucket-client.md) as well.
 
 ## Refusals
 
