@@ -217,8 +217,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         current = null;
         if (!ended) {
             ended = true;
-            siblings.forget(this);
-            ready.completeExceptionally(cause);
+            if (!ready.completeExceptionally(cause)) {
+                siblings.forget(this);
+            }
             if (channel != null) {
                 channel.close();
             }

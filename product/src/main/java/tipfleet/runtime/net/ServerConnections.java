@@ -5,7 +5,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +20,20 @@ final class ServerConnections {
     /** An address that is silent for so long is left for the next. The last one has all the time that is left. */
     private static final int SILENCE_MILLIS = 1000;
 
+    /** The open connections to one address. */
+    private static final class AtAddress {
+        final Deque<HttpConnection> idle = new ArrayDeque<>();
+        int count;
+
+        int busy() {
+            return count - idle.size();
+        }
+    }
+
     final HttpConnections pool;
     final Endpoint server;
     private final AddressOrder addresses;
-    private final Deque<HttpConnection> idle = new ArrayDeque<>();
+    private final Map<InetAddress, AtAddress> open = new LinkedHashMap<>();
     private @Nullable CompletableFuture<@Nullable Throwable> lookUp;
 
     ServerConnections(HttpConnections pool, Endpoint server) {
@@ -29,12 +42,18 @@ final class ServerConnections {
         addresses = new AddressOrder(pool.spread, ThreadLocalRandom.current().nextInt());
     }
 
+    /** Of the addresses with an idle connection, it takes the one with the fewest requests under way, so a slow server gets fewer. */
     void send(HttpExchange exchange) {
-        HttpConnection kept = idle.pollFirst();
-        if (kept == null) {
+        AtAddress best = null;
+        for (AtAddress each : open.values()) {
+            if (!each.idle.isEmpty() && (best == null || each.busy() < best.busy())) {
+                best = each;
+            }
+        }
+        if (best == null) {
             connect(exchange);
         } else {
-            kept.send(exchange);
+            best.idle.removeFirst().send(exchange);
         }
     }
 
@@ -66,6 +85,7 @@ final class ServerConnections {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         addresses.reached(address);
+                        open.computeIfAbsent(address, _ -> new AtAddress()).count++;
                         connection.send(exchange);
                         return;
                     }
@@ -79,17 +99,22 @@ final class ServerConnections {
     }
 
     void keep(HttpConnection connection) {
-        idle.addFirst(connection);
+        Objects.requireNonNull(open.get(connection.address)).idle.addFirst(connection);
     }
 
+    /** For a connection that was open, and has ended. */
     void forget(HttpConnection connection) {
-        idle.remove(connection);
+        open.computeIfPresent(connection.address, (_, at) -> {
+            at.idle.remove(connection);
+            return --at.count == 0 ? null : at;
+        });
     }
 
     /** The address has left a request unanswered. Its idle connections would each cost another, so they go if there is an alternative. */
     void silent(InetAddress address) {
-        if (addresses.failed(address, System.nanoTime())) {
-            idle.stream().filter(each -> each.address.equals(address)).toList().forEach(HttpConnection::discard);
+        AtAddress at = open.get(address);
+        if (addresses.failed(address, System.nanoTime()) && at != null) {
+            List.copyOf(at.idle).forEach(HttpConnection::discard);
         }
     }
 

@@ -25,6 +25,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
@@ -61,7 +62,9 @@ public final class Transport {
     }
 
     private static final class ArchiveReads {
-        static final EventLoop LOOP = eventLoops("archive-reads", 1).next();
+        /** On a small cloud host, one loop carries about 5,000 reads a second and what follows from them. */
+        static final EventLoopGroup LOOPS =
+                eventLoops("archive-reads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
     }
 
     private static final class Duplicate {
@@ -73,9 +76,14 @@ public final class Transport {
         return Api.LOOP;
     }
 
-    /** The one loop on which a process reads the archive for queries. */
+    /** One of the loops on which a process reads the archive for queries: the calling thread's own, or else each in turn. */
     public static EventLoop archiveLoop() {
-        return ArchiveReads.LOOP;
+        for (EventExecutor loop : ArchiveReads.LOOPS) {
+            if (loop.inEventLoop()) {
+                return (EventLoop) loop;
+            }
+        }
+        return ArchiveReads.LOOPS.next();
     }
 
     public static EventLoopGroup eventLoops(String name, int threads) {

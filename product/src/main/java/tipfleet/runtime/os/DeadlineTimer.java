@@ -15,15 +15,15 @@ public final class DeadlineTimer {
     private @Nullable Future<?> timer;
     private long timerNanos;
 
-    /** @param thread the one thread that owns the state machine, and this object */
+    /** @param thread runs the ticks */
     public DeadlineTimer(ScheduledExecutorService thread, LongSupplier nextDeadlineNanos, LongConsumer tick) {
         this.thread = thread;
         this.nextDeadlineNanos = nextDeadlineNanos;
         this.tick = tick;
     }
 
-    /** Runs the event now. The caller must be on the owning thread. */
-    public void run(LongConsumer event) {
+    /** Runs the event now. Events and ticks hold this object's lock, which guards a machine that has no owning thread. */
+    public synchronized void run(LongConsumer event) {
         event.accept(MonotonicClock.nanos());
         long deadline = nextDeadlineNanos.getAsLong();
         // The timer is only ever brought forward: one idle tick is cheaper than moving it for each renewal.
@@ -37,7 +37,7 @@ public final class DeadlineTimer {
         }
     }
 
-    private void expire() {
+    private synchronized void expire() {
         timer = null;
         run(tick);
     }

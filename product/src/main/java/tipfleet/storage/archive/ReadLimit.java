@@ -14,8 +14,8 @@ final class ReadLimit {
     /** Unless the store throttles. */
     private static final int LEAST = 32;
 
-    /** A gateway has about 150 under way at 5,000 reads a second. */
-    private static final int MOST = 512;
+    /** A gateway has about 200 under way at 6,000 reads a second, and several times as many after a stall. */
+    private static final int MOST = 1024;
 
     /** A throttled request costs one place, so the window holds steady while 1 request in 50 is throttled. Stray refusals leave it open. */
     private static final double GAIN_BY_AN_ANSWER = 0.02;

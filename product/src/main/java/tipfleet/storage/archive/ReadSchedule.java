@@ -49,7 +49,7 @@ final class ReadSchedule {
 
     final class Read implements Runnable, Comparable<Read> {
         final RangeRead range;
-        private final CompletableFuture<Optional<byte[]>> result;
+        final CompletableFuture<Optional<byte[]>> result;
         private final long number = asked++;
         private final long askedNanos;
         private final long deadlineNanos;

@@ -16,12 +16,14 @@ import java.util.Date;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -72,7 +74,9 @@ final class S3Requests implements AutoCloseable {
     private final FreshKeys keys;
     private final HttpConnections calls;
     private final HttpConnections transfers;
-    private final HttpConnections reads;
+    private final Map<EventLoop, HttpConnections> reads = new ConcurrentHashMap<>();
+    private final Function<EventLoop, HttpConnections> newPool;
+    private volatile boolean closed;
 
     /** The server's time as far as it is known. It refuses a signature that is dated minutes away. */
     private volatile Clock clock;
@@ -84,9 +88,9 @@ final class S3Requests implements AutoCloseable {
         this.server = Hosts.endpoint(bucket);
         keys = new FreshKeys(credentials, System::nanoTime);
         BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? HttpConnections.publicTls() : null;
-        calls = HttpConnections.spreading(Transport.apiLoop(), tls);
-        transfers = HttpConnections.spreading(Transfers.LOOP, tls);
-        reads = HttpConnections.spreading(Transport.archiveLoop(), tls);
+        newPool = loop -> HttpConnections.spreading(loop, tls);
+        calls = newPool.apply(Transport.apiLoop());
+        transfers = newPool.apply(Transfers.LOOP);
     }
 
     /** Repeats the request after each setback that may pass, and tells {@code setbacks} of it. */
@@ -113,9 +117,13 @@ final class S3Requests implements AutoCloseable {
         }
     }
 
-    /** Makes one attempt at a request with no body, on the archive's loop. */
+    /** Makes one attempt at a request with no body, on one of the archive's loops. */
     CompletableFuture<Answer> start(Request request, Deadline deadline) {
-        return keys.get().thenCompose(present -> reads.start(server, signed(request, present), deadline.left()));
+        HttpConnections pool = reads.computeIfAbsent(Transport.archiveLoop(), newPool);
+        if (closed) {
+            pool.close();
+        }
+        return keys.get().thenCompose(present -> pool.start(server, signed(request, present), deadline.left()));
     }
 
     /** For an answer that is no success. It also learns the server's time from one that blames this host's clock. */
@@ -149,7 +157,8 @@ final class S3Requests implements AutoCloseable {
     public void close() {
         calls.close();
         transfers.close();
-        reads.close();
+        closed = true;
+        reads.values().forEach(HttpConnections::close);
     }
 
     /** Waits for the next attempt, or returns false if there is to be none. */

@@ -12,33 +12,48 @@ import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
 
-/** Runs one store's {@link ReadSchedule} on the archive's loop, which the first read starts. Any thread may use it. */
+/**
+ * Runs one store's {@link ReadSchedule} under its timer's lock. A read's attempts and its result run outside that lock, on the one of the
+ * {@linkplain Transport#archiveLoop archive's loops} that it began with. The first read starts them. Any thread may use it.
+ */
 final class ScheduledReads {
+    /** The schedule's side of a result. */
+    private static final class Scheduled extends CompletableFuture<Optional<byte[]>> {
+        final EventLoop loop = Transport.archiveLoop();
+    }
+
     private final String store;
     private final ReadSchedule schedule;
     private final Function<RangeRead, CompletableFuture<ReadOutcome>> attempts;
-    private volatile boolean used;
-
-    /** The loop owns it. */
-    private @Nullable DeadlineTimer timer;
+    private volatile @Nullable DeadlineTimer timer;
 
     /** @param attempts makes one attempt, and must not block */
     ScheduledReads(String store, boolean hedges, Function<RangeRead, CompletableFuture<ReadOutcome>> attempts) {
         this.store = store;
         this.attempts = attempts;
-        schedule = new ReadSchedule(store, hedges, new SplittableRandom(), this::make);
+        schedule = new ReadSchedule(
+                store,
+                hedges,
+                new SplittableRandom(),
+                attempt -> ((Scheduled) attempt.read().result).loop.execute(Lifecycle.orCrash(() -> make(attempt))));
     }
 
     CompletableFuture<Optional<byte[]>> read(RangeRead read) {
-        used = true;
+        Scheduled scheduled = new Scheduled();
         CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
-        post(now -> schedule.ask(read, result, MonotonicClock.of(read.deadlineNanos()), now));
+        var _ = scheduled.whenCompleteAsync(
+                (bytes, failure) -> {
+                    boolean _ = failure == null ? result.complete(bytes) : result.completeExceptionally(failure);
+                },
+                scheduled.loop);
+        var _ = result.whenComplete((_, _) -> scheduled.cancel(false));
+        run(now -> schedule.ask(read, scheduled, MonotonicClock.of(read.deadlineNanos()), now));
         return result;
     }
 
     void choreSetBack(Setback setback) {
-        if (used) {
-            post(now -> schedule.choreSetBack(setback, now));
+        if (timer != null) {
+            run(now -> schedule.choreSetBack(setback, now));
         }
     }
 
@@ -49,18 +64,22 @@ final class ScheduledReads {
                     ? outcome
                     : new ReadOutcome.Failed(
                             ArchiveAwayException.of("read " + range.key(), store, bug.toString(), bug), Setback.FINAL);
-            post(now -> schedule.ended(attempt, known, now));
+            run(now -> schedule.ended(attempt, known, now));
         });
     }
 
-    /** Even on the loop it makes a new task, since what follows a result may ask for another read. */
-    private void post(LongConsumer event) {
-        EventLoop loop = Transport.archiveLoop();
-        loop.execute(Lifecycle.orCrash(() -> {
-            if (timer == null) {
-                timer = new DeadlineTimer(loop, schedule::nextDeadlineNanos, schedule::tick);
-            }
-            timer.run(event);
-        }));
+    private void run(LongConsumer event) {
+        DeadlineTimer started = timer;
+        DeadlineTimer running = started == null ? start() : started;
+        Lifecycle.orCrash(() -> running.run(event)).run();
+    }
+
+    private synchronized DeadlineTimer start() {
+        DeadlineTimer started = timer;
+        if (started == null) {
+            started = new DeadlineTimer(Transport.archiveLoop(), schedule::nextDeadlineNanos, schedule::tick);
+            timer = started;
+        }
+        return started;
     }
 }

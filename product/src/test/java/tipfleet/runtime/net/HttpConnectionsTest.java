@@ -21,8 +21,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,7 @@ class HttpConnectionsTest {
     private final AtomicInteger lookUps = new AtomicInteger();
     private volatile List<InetAddress> listed = List.of(FIRST, SECOND);
     private volatile CountDownLatch resolver = new CountDownLatch(0);
+    private final Semaphore held = new Semaphore(0);
     private int port;
 
     @AfterEach
@@ -104,6 +108,24 @@ class HttpConnectionsTest {
         assertThat(answerers(steady, "/close")).containsExactly(FIRST);
         listed = listed.reversed();
         assertThat(answerers(steady, "/close")).containsExactly(FIRST);
+    }
+
+    @Test
+    void aRequestGoesToTheAddressWithTheFewestUnderWay() throws Exception {
+        serve(FIRST);
+        serve(SECOND);
+        HttpConnections client = client(Spread.ALL_ADDRESSES, Duration.ofHours(1));
+        var opening = Stream.generate(() -> start(client, "/held")).limit(8).toList();
+        await().atMost(TIMEOUT).until(() -> held.getQueueLength() == 8);
+        held.release(8);
+        opening.forEach(CompletableFuture::join);
+
+        var slow = start(client, "/held");
+        await().atMost(TIMEOUT).until(() -> held.getQueueLength() == 1);
+        Set<InetAddress> meanwhile = answerers(client, "/");
+        held.release();
+
+        assertThat(meanwhile).hasSize(1).doesNotContain(slow.join());
     }
 
     @Test
@@ -173,11 +195,13 @@ class HttpConnectionsTest {
             if (call.getRequestURI().getPath().equals("/close")) {
                 call.getResponseHeaders().set("Connection", "close");
             }
+            held.acquireUninterruptibly(call.getRequestURI().getPath().equals("/held") ? 1 : 0);
             byte[] body = address.getHostAddress().getBytes(UTF_8);
             call.sendResponseHeaders(200, body.length);
             call.getResponseBody().write(body);
             call.close();
         });
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
         port = server.getAddress().getPort();
         opened.add(() -> server.stop(0));
@@ -190,6 +214,12 @@ class HttpConnectionsTest {
             all.add(ask(client, path, TIMEOUT));
         }
         return all;
+    }
+
+    private CompletableFuture<InetAddress> start(HttpConnections client, String path) {
+        var head = HttpConnections.head(HttpMethod.GET, URI.create("http://store.test" + path));
+        return client.start(new Endpoint("store.test", port), head, TIMEOUT)
+                .thenApply(answer -> InetAddress.ofLiteral(new String(answer.body(), UTF_8)));
     }
 
     private InetAddress ask(HttpConnections client, String path, Duration timeout) throws Exception {

@@ -143,7 +143,7 @@ class ReadScheduleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50,32,32", "600,150,210", "5000,512,512"})
+    @CsvSource({"50,32,32", "600,150,210", "5000,1024,1024"})
     void theLimitFollowsWhatTheArchiveAnswers(int perSecond, int least, int most) {
         Load reads = bucket.new Load(List.of(node), WALLET, perSecond, 1, 1);
         bucket.runFor(5 * SECOND);
