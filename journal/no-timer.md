@@ -36,7 +36,7 @@ Deleting the timer took about 780 lines from the product: the timer, the feeds' 
 ## The check
 
 `PostRulesModel` lets a provisional branch become overdue at any moment, and lets the publisher end it, with late copies of every post. With the old `EndBranch` in that place, as `SILENCE_ENDS_A_BRANCH`, it finds half a branch served.
-The rules hold in all 1,783,314 states. That took four minutes on three cores, so the suite counts an overdue branch as one of the ledger's four moves.
+The rules hold in all 1,783,314 states. That took four minutes on three cores, so the suite counts an overdue branch as one of the ledger's four moves, which leaves 1,392,173. We had guessed that this step tripled the time, and it added only about a quarter of the states.
 `UnendedBranchIT` shows the hint, the refusal and its end on real processes.
 
 On the finished code the trial gave 0 misses in 231 look-ups for the pause in a fork, and 0 in 174 for the pipe. The refusal began at 30.2 s, and outlasted a kill of every node.
