@@ -117,6 +117,10 @@ public final class ProtectedBlocks {
         return bare;
     }
 
+    public boolean hasParity(BlockInfo block) throws IOException {
+        return !parity.covering(List.of(block)).isEmpty();
+    }
+
     /** Those of the blocks that a parity object names. */
     public List<BlockInfo> withParity(List<BlockInfo> some) throws IOException {
         return parity.covering(some).stream()
@@ -131,7 +135,7 @@ public final class ProtectedBlocks {
      */
     public void addSpare(BlockInfo block, Path file) throws IOException {
         try {
-            if (parity.covering(List.of(block)).isEmpty()) {
+            if (!hasParity(block)) {
                 spares.upload(block, file, TIMEOUT);
             }
         } catch (DamagedFileException | NoSuchFileException e) {
