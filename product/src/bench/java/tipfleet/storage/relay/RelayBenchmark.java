@@ -29,7 +29,7 @@ final class RelayBenchmark {
     private static final int BLOCK_BYTES = 19_650_000;
     private static final int OLD_BLOCKS_AT_ONCE = 4;
 
-    private record Run(double medianMillis, double lastMillis, double cpuMillis, double feedCopies) {}
+    private record Run(double medianMillis, double lastMillis, double cpuMillis, double feedCopies, double packets) {}
 
     private RelayBenchmark() {}
 
@@ -59,12 +59,13 @@ final class RelayBenchmark {
             }
             List<Run> timed = Arrays.asList(runs).subList(WARM_UP_BLOCKS, runs.length);
             System.out.printf(
-                    "medians of %d blocks: median replica %.0f ms, last %.0f ms, CPU a replica %.0f ms, feed copies %.1f%n",
+                    "medians of %d blocks: median replica %.0f ms, last %.0f ms, CPU a replica %.0f ms, feed copies %.1f, packets a chunk %.2f%n",
                     BLOCKS,
                     median(timed.stream().map(Run::medianMillis).toList()),
                     median(timed.stream().map(Run::lastMillis).toList()),
                     median(timed.stream().map(Run::cpuMillis).toList()),
-                    median(timed.stream().map(Run::feedCopies).toList()));
+                    median(timed.stream().map(Run::feedCopies).toList()),
+                    median(timed.stream().map(Run::packets).toList()));
             rebuild(fleet.node("empty"), replicas.subList(0, Math.min(3, replicas.size())));
         }
     }
@@ -73,6 +74,7 @@ final class RelayBenchmark {
             throws IOException, InterruptedException {
         feed.store(block);
         double sentBefore = feed.metric("sent_bytes");
+        long packetsBefore = packets();
         Duration cpuBefore = cpu();
         long startNanos = System.nanoTime();
         if (push) {
@@ -95,12 +97,19 @@ final class RelayBenchmark {
         fetches.forEach(CompletableFuture::join);
         double cpuMillis = (double) cpu().minus(cpuBefore).toMillis() / replicas.size();
 
+        double packets = (double) (packets() - packetsBefore)
+                / replicas.size()
+                / block.manifest().count();
         Files.delete(feed.path(block));
         for (Node node : replicas) {
             Files.delete(node.path(block));
         }
         return new Run(
-                median(millis), millis.getLast(), cpuMillis, (feed.metric("sent_bytes") - sentBefore) / BLOCK_BYTES);
+                median(millis),
+                millis.getLast(),
+                cpuMillis,
+                (feed.metric("sent_bytes") - sentBefore) / BLOCK_BYTES,
+                packets);
     }
 
     private static void rebuild(Node empty, List<Node> serving) throws IOException, InterruptedException {
@@ -124,6 +133,15 @@ final class RelayBenchmark {
         System.out.printf(
                 "old blocks from %d peers: %.0f MB/s%n",
                 peers.size(), 1e3 * BLOCKS * BLOCK_BYTES / (System.nanoTime() - startNanos));
+    }
+
+    /** All TCP segments that this network namespace has sent, so the benchmark needs one of its own. */
+    private static long packets() throws IOException {
+        List<List<String>> rows = Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+                .filter(line -> line.startsWith("Tcp:"))
+                .map(line -> List.of(line.split(" ")))
+                .toList();
+        return Long.parseLong(rows.getLast().get(rows.getFirst().indexOf("OutSegs")));
     }
 
     private static Duration cpu() {

@@ -14,7 +14,6 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
-import tipfleet.storage.blockfile.ChunkDigests;
 
 /** One authenticated connection between a sink and a source, from either end. It lives on the relay's event loop. */
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -35,8 +34,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Requested chunks wait in their files, so only small messages can add to a backlog, if the peer never reads. */
     private static final int MAX_UNSENT_BYTES = BACKLOG_BYTES + (4 << 20);
 
-    /** The buffer is free again after each read, so a large one costs nothing, and takes a whole packet at once. */
-    private static final int READ_BYTES = ChunkDigests.CHUNK_BYTES;
+    /** Reads are gathered only from this chunk on. A small block would gain few packets by it, and lose some milliseconds at each hop. */
+    private static final int FIRST_GATHERED_CHUNK = 12;
 
     interface Handler {
         void received(Connection from, Message message);
@@ -46,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final Handler handler;
+    private boolean inLargePush;
 
     private Connection(Channel channel, Handler handler) {
         this.channel = channel;
@@ -54,15 +54,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     static Connection install(Channel channel, Handler handler) {
         Connection connection = new Connection(channel, handler);
+        MessageDecoder decoder = new MessageDecoder();
         channel.config()
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES))
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(GatheredReads.READ_BYTES))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         channel.pipeline()
                 .addLast(
                         new Cork(),
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                        new MessageDecoder(),
+                        new GatheredReads(() -> connection.inLargePush && decoder.isWithinFrame()),
+                        decoder,
                         new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0),
                         new MessageEncoder(),
                         connection);
@@ -98,6 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
         } finally {
             if (message instanceof Message.Received chunk) {
+                inLargePush = chunk instanceof Message.Push push && push.chunk() >= FIRST_GATHERED_CHUNK;
                 chunk.bytes().release();
             }
         }

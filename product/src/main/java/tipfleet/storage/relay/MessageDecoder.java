@@ -71,6 +71,11 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
         return (int) crc.getValue();
     }
 
+    /** Whether it has the header of a frame, and not yet all the rest. */
+    boolean isWithinFrame() {
+        return frame != null;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         ByteBuf in = (ByteBuf) bytes;

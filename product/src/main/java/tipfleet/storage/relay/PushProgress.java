@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * Tells which chunks of a pushed block are overdue, without knowing the pace. Pure.
  *
- * <p>The feed sends chunks in order. So when chunk 41 has come down one tree, chunks 0 to 40 are due from the others.
- * That one rule catches a parent that is dead, paused or slow, and one that dropped a chunk.
+ * <p>The feed sends chunks in order, but for its {@link Bursts}. So when chunk 49 has come down one tree, chunks 0 to 40 are due from
+ * the others. That one rule catches a parent that is dead, paused or slow, and one that dropped a chunk.
  */
 final class PushProgress {
     /** Each of five hops may be stopped for 30 ms. Asking sooner would fetch chunks twice when machines are busiest. */

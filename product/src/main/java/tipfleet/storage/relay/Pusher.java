@@ -42,6 +42,7 @@ final class Pusher {
 
     private final RelayLoop loop;
     private final Children children;
+    private final Bursts bursts;
     private final RelayMetrics metrics;
     private final SequencedMap<Hash, Queue<Ready>> announced = new LinkedHashMap<>();
     private final SequencedMap<Hash, Queue<Ready>> unannounced = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class Pusher {
         this.loop = loop;
         this.children = children;
         this.metrics = metrics;
+        bursts = new Bursts(loop, children::push);
     }
 
     void fixRate(long rate) {
@@ -92,6 +94,9 @@ final class Pusher {
         if (repeated != null) {
             repeated.forEach(ready -> queuedBytes -= ready.cost());
         }
+        if (waiting == null) {
+            bursts.flush();
+        }
     }
 
     private void sendDue() {
@@ -101,8 +106,14 @@ final class Pusher {
                 loop.after(-credit.balanceNanos(nowNanos), this::sendDue);
                 return;
             }
+            // A block's last chunks go singly, so that it ends no later than it would without bursts.
+            boolean nearEnd =
+                    !announced.isEmpty() && announced.firstEntry().getValue().size() <= Bursts.MOST_OVERTAKEN;
             Ready next = takeFirst(announced.isEmpty() ? unannounced : announced);
-            children.push(next.push());
+            bursts.add(next.push());
+            if (nearEnd) {
+                bursts.flush();
+            }
             queuedBytes -= next.cost();
             credit.spend(next.cost() * 1_000_000_000L / bytesPerSecond, nowNanos);
         }

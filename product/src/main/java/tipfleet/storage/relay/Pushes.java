@@ -71,7 +71,7 @@ final class Pushes {
         if (block != null && block.announcements.add(root)) {
             block.heardNanos = System.nanoTime();
             block.announced = new Announced(root, manifest, new PushProgress(manifest.count()));
-            block.announced.progress().passed(block.highestChunk, block.heardNanos);
+            block.announced.progress().passed(block.highestChunk - Bursts.MOST_OVERTAKEN, block.heardNanos);
             inOrderOfAnnouncement.addLast(block);
             children.announce(announcement);
         }
@@ -100,7 +100,7 @@ final class Pushes {
         block.heardNanos = System.nanoTime();
         block.highestChunk = Math.max(block.highestChunk, chunk.chunk());
         if (block.announced != null) {
-            block.announced.progress().passed(chunk.chunk(), block.heardNanos);
+            block.announced.progress().passed(chunk.chunk() - Bursts.MOST_OVERTAKEN, block.heardNanos);
             // The feed sends blocks in the order of their announcements, so later ones are waiting their turn.
             inOrderOfAnnouncement.reversed().stream()
                     .takeWhile(later -> later != block)
