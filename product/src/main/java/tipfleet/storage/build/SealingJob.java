@@ -239,9 +239,9 @@ public final class SealingJob {
     }
 
     private void supply(List<Part> parts) throws IOException {
-        List<Part> lacking = Parallel.filter(parts, LOOK_UPS_AT_ONCE, part -> !archived.has(part));
+        Set<Part> lacking = archived.missingAmong(parts);
         parts.stream().filter(part -> !lacking.contains(part)).forEach(this::markUploaded);
-        upload(lacking);
+        upload(parts.stream().filter(lacking::contains).toList());
     }
 
     /** A part that cannot be cut again is read back before a catalog lets its inputs go. */
