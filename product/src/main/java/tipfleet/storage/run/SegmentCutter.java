@@ -26,8 +26,8 @@ import tipfleet.storage.index.ScannedTransaction;
 
 /** Cuts parts of runs from a segment's block files. It reads the transactions once for many parts. */
 public final class SegmentCutter {
-    /** About the most native memory that one pass over the blocks takes. */
-    private static final long PASS_BYTES = 160 << 20;
+    /** About the most native memory that one pass over the blocks takes. It holds a fifteenth of a full-size segment's shards. */
+    private static final long PASS_BYTES = 256 << 20;
 
     /** A run's entries take at most about this share of their blocks' size, while they are pointers. */
     private static final int BLOCK_BYTES_PER_ENTRY_BYTE = 5;
@@ -132,7 +132,10 @@ public final class SegmentCutter {
     private long runBytes(Index kind) throws IOException {
         if (!kind.equals(Indexes.EVENTS) && !kind.equals(Indexes.ASSETS)) {
             boolean keepsWhole = whole && kind.isSharded() && kind.mergeRule() != MergeRule.REDUCED;
-            return keepsWhole ? 2 * segment.bytes() : segment.bytes() / BLOCK_BYTES_PER_ENTRY_BYTE;
+            long pointerBytes = segment.bytes() / BLOCK_BYTES_PER_ENTRY_BYTE;
+            // A transaction has one hash, and as a rule two parties.
+            long wholeBytes = kind.isHashed() ? segment.bytes() + pointerBytes : 2 * segment.bytes();
+            return keepsWhole ? wholeBytes : pointerBytes;
         }
         if (segment.bytes() > PASS_BYTES / 4 && !sampledBytes.containsKey(kind)) {
             BlockInfo largest = Collections.max(finalBlocks, Comparator.comparingLong(BlockInfo::sizeBytes));

@@ -15,6 +15,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
@@ -60,6 +61,37 @@ class SegmentCutterTest {
         }
 
         assertThat(bytesRead.get()).isLessThan(3 * block.info().sizeBytes());
+    }
+
+    @Test
+    void anOwnerOfAFifteenthOfAFullSizeSegmentScansItsTransactionsOnce() throws IOException {
+        Segment segment = new Segment(IntStream.range(0, 32)
+                .mapToObj(height -> {
+                    Hash hash = new Hash(1, 0, 0, height);
+                    BlockHeader header = new BlockHeader(height, hash, new Hash(1, 0, 0, height - 1), 0, 58_000);
+                    return new Settled(height, new BlockInfo(header, 19_650_000, hash), false);
+                })
+                .toList());
+        List<Part> owned = RunPolicy.DEFAULT.cut(segment, SHARDS, true, true).stream()
+                .filter(each -> List.of(Indexes.TRANSACTIONS, Indexes.HISTORY, Indexes.TOTALS)
+                        .contains(each.run().kind()))
+                .flatMap(each -> each.run().parts())
+                .filter(part -> part.slots().anyMatch(slot -> slot % 15 == 0))
+                .toList();
+        AtomicLong scans = new AtomicLong();
+        SegmentCutter.Blocks counted = new SegmentCutter.Blocks() {
+            @Override
+            public <T> T read(BlockInfo info, SegmentCutter.Reading<T> reading) throws IOException {
+                scans.incrementAndGet();
+                EncodedBlock small = EncodedBlock.of(airdrop(1));
+                return reading.from(
+                        new BlockFile(small.info(), (at, into) -> small.bytes().get((int) at, into)));
+            }
+        };
+
+        new SegmentCutter(segment, SHARDS, true, counted, new DutyCycle(() -> false)).cut(owned, (_, _) -> {});
+
+        assertThat(scans).hasValue(32);
     }
 
     private static Block airdrop(int payees) {
