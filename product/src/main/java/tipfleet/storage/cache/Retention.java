@@ -32,7 +32,7 @@ import tipfleet.storage.run.SortedRun;
  *   <li>its later copies of hashes and old headers;
  *   <li>other owners' balances;
  *   <li>the other parts of which it is the third owner, and so on, and then a host;
- *   <li>by the same ranks, the other bases, and then the runs behind a base;
+ *   <li>by the same ranks, the other bases of several parts, and then the runs behind a base;
  *   <li>the headers in a run that begins with very old blocks, and ends with recent ones;
  *   <li>{@link Rank#SPARE_PARTS}.
  * </ol>
@@ -154,10 +154,10 @@ public final class Retention {
                 : run.format().isHashed();
     }
 
-    /** A search visits every unfolded run, and a page needs many headers. A base costs it one read or two. */
+    /** A search visits every unfolded run, and a page needs many headers. A base costs it one read or two, but one of a single part takes next to no room. */
     private int band(SortedRun run) {
         if (run.kind().isBase()) {
-            return run.kind().source().equals(Indexes.BLOCKS) ? 0 : 1;
+            return run.kind().source().equals(Indexes.BLOCKS) || run.partCount() == 1 ? 0 : 1;
         }
         return catalog.get().isFolded(run) ? 2 : 0;
     }

@@ -42,8 +42,20 @@ class RetentionTest {
         }
     }
 
+    @Test
+    void aBaseOfOnePartIsKeptLikeARecentRunAndALargerOneLast(@TempDir Path folder) throws IOException {
+        try (LocalRuns local = new LocalRuns(folder, 8, Indexes.STANDARD)) {
+            assertThat(tier(local, Indexes.EVENTS.base(), 0, 0)).isEqualTo(tier(local, Indexes.EVENTS, 0));
+            assertThat(tier(local, Indexes.EVENTS.base(), 0)).isGreaterThan(tier(local, Indexes.EVENTS, 2));
+        }
+    }
+
     private int tier(LocalRuns local, Index kind, int rank) {
-        Part part = new Part(new SortedRun(kind, 0, 31, 1, Shards.SLOT_BITS), 0);
+        return tier(local, kind, rank, Shards.SLOT_BITS);
+    }
+
+    private int tier(LocalRuns local, Index kind, int rank, int partBits) {
+        Part part = new Part(new SortedRun(kind, 0, 31, 1, partBits), 0);
         List<String> ranked = owners.of(kind.shard(0));
         String id = rank < ranked.size()
                 ? ranked.get(rank)
