@@ -229,6 +229,20 @@ public final class QueryReads {
         return (T) value;
     }
 
+    /** What an earlier run of this thread's suspending query has {@linkplain #leave left} under the key, or null. */
+    public static @Nullable Object left(Object key) {
+        QueryReads reads = current();
+        return reads == null || reads.waiter != null || reads.notes == null ? null : reads.notes.get(key);
+    }
+
+    /** Spares the later runs of this thread's suspending query some work. Any other query does nothing twice, and keeps nothing. */
+    public static void leave(Object key, Object value) {
+        QueryReads reads = current();
+        if (reads != null && reads.waiter == null) {
+            var _ = reads.kept(key, () -> value);
+        }
+    }
+
     public Supplies supplies() {
         if (supplies == null) {
             supplies = new Supplies();

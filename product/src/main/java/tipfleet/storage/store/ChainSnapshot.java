@@ -41,6 +41,12 @@ import tipfleet.storage.search.QueryReads;
  * pinned. When blocks that were final at the pin are sealed, reads skip them, and their files may be evicted.
  */
 final class ChainSnapshot implements Snapshot {
+    /** Says that a suspended query has searched the window for a hash or an account in vain. Its later runs go straight to the runs. */
+    private record NotInWindow(Object key, long height) {}
+
+    /** The same for a page, with what the window had. */
+    private record PageOfWindow(Address address, ScanRange range) {}
+
     private final ReferenceCount pins = new ReferenceCount();
     private final BlockHeader header;
     private final IndexedBlock[] newestFirst;
@@ -163,8 +169,20 @@ final class ChainSnapshot implements Snapshot {
 
     @Override
     public @Nullable StoredTransaction transaction(Hash hash) {
-        Key key = Key.of(hash);
         long sealedTop = sealedTop();
+        NotInWindow note = new NotInWindow(hash, header.height());
+        if (QueryReads.left(note) == null) {
+            StoredTransaction recent = inWindow(hash, sealedTop);
+            if (recent != null) {
+                return recent;
+            }
+            QueryReads.leave(note, true);
+        }
+        return sealed.transaction(hash, sealedTop, bottom());
+    }
+
+    private @Nullable StoredTransaction inWindow(Hash hash, long sealedTop) {
+        Key key = Key.of(hash);
         for (var places = transactionFilters.candidates(key, 0, depth(sealedTop)); places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
             try {
@@ -176,13 +194,11 @@ final class ChainSnapshot implements Snapshot {
                 throw files.failed(block.info(), e);
             }
         }
-        return sealed.transaction(hash, sealedTop, bottom());
+        return null;
     }
 
-    @Override
-    public Account account(Address address, long height) {
+    private @Nullable Account inWindow(Address address, long height, long sealedTop) {
         Key key = Key.of(address);
-        long sealedTop = sealedTop();
         for (var places = accountFilters.candidates(key, firstAtOrBelow(height), depth(sealedTop));
                 places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
@@ -194,6 +210,20 @@ final class ChainSnapshot implements Snapshot {
             } catch (IOException e) {
                 throw files.failed(block.info(), e);
             }
+        }
+        return null;
+    }
+
+    @Override
+    public Account account(Address address, long height) {
+        long sealedTop = sealedTop();
+        NotInWindow note = new NotInWindow(address, height);
+        if (QueryReads.left(note) == null) {
+            Account recent = inWindow(address, height, sealedTop);
+            if (recent != null) {
+                return recent;
+            }
+            QueryReads.leave(note, true);
         }
         if (past != null && height < past.ownFirstHeight()) {
             return sealed.importedAccount(
@@ -220,7 +250,13 @@ final class ChainSnapshot implements Snapshot {
             fillFromRuns(page, old);
             fillUpward(page, recent);
         } else {
-            fillDownward(page, recent);
+            PageOfWindow note = new PageOfWindow(address, range);
+            if (QueryReads.left(note) instanceof HistoryPage.Found earlier) {
+                page.add(earlier.places());
+            } else {
+                fillDownward(page, recent);
+                QueryReads.leave(note, page.found());
+            }
             fillFromRuns(page, old);
         }
         page.read(wantsMore);

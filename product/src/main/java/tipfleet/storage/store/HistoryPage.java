@@ -27,6 +27,9 @@ final class HistoryPage {
     /** A larger row is not read beside others. */
     private static final int USUAL_ROW_BYTES = 1 << 20;
 
+    /** The places that a page had at some moment. */
+    record Found(List<TransactionPlace> places) {}
+
     final Address address;
     final Key key;
     private final List<TransactionPlace> places = new ArrayList<>();
@@ -42,6 +45,10 @@ final class HistoryPage {
 
     int room() {
         return limit - places.size();
+    }
+
+    Found found() {
+        return new Found(List.copyOf(places));
     }
 
     /** Adds as many as it has room for. */
