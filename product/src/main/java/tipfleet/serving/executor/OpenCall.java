@@ -149,21 +149,31 @@ final class OpenCall {
     }
 
     private void await(Round lacked) {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        long nowNanos = System.nanoTime();
+        NeedSource link = recipient.needs();
+        if (nowNanos - deadlineNanos > 0) {
             refuse(Refusals.NO_HISTORY);
+        } else if (link == null && rounds == 0 && !owner.ownRounds.admits(call.client())) {
+            refuse(Refusals.OVERLOADED);
         } else if (takePlaces(lacked.readsArchive(), lacked.rangeBytes())) {
             if (rounds++ == 0) {
                 recipient.waitsElsewhere();
             }
             round = lacked;
-            NeedSource link = recipient.needs();
+            if (link == null) {
+                owner.ownRounds.begun(call.client());
+            }
             var _ = lacked.start(link, call.client(), deadlineNanos)
-                    .whenComplete((supplies, _) -> owner.whenFree(() -> arrived(lacked, link != null, supplies)));
+                    .whenComplete(
+                            (supplies, _) -> owner.whenFree(() -> arrived(lacked, link != null, nowNanos, supplies)));
         }
     }
 
     /** @param supplies null if the round has failed */
-    private void arrived(Round lacked, boolean hadLink, @Nullable List<Supply> supplies) {
+    private void arrived(Round lacked, boolean hadLink, long begunNanos, @Nullable List<Supply> supplies) {
+        if (!hadLink) {
+            owner.ownRounds.ended(call.client(), begunNanos, System.nanoTime());
+        }
         source.waits.ended(call, lacked, hadLink);
         round = null;
         if (supplies == null) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.runtime.os.PageCache;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -42,6 +43,7 @@ final class SnapshotAnswers {
     final SnapshotSource source;
     final EventLoop loop;
     final DiskWaits disk;
+    final OwnRounds ownRounds = new OwnRounds(Headroom::isBusyNow, System.nanoTime());
     private final Bodies bodies = new Bodies();
     private final AnswerCache<Admitted> cache;
     private final Prefetcher ahead = new Prefetcher();
