@@ -65,12 +65,14 @@ final class CallAttempt implements CallLink.Caller {
     }
 
     /**
-     * Whether another replica would probably answer sooner: this one has stalled for half of the delay, or has kept the call for very long. A call
+     * Whether another replica would probably answer sooner: this one has stalled for half of the delay, or has kept the call for very long, and not in an overload. A call
      * that is slow at a replica which replies is slow because of what it asks, or of load, and a hedge would only repeat the work.
      */
     boolean isLate(long delayNanos, long nowNanos) {
         long ageNanos = nowNanos - sentNanos;
-        return ageNanos >= delayNanos && (replica.hasStalled(delayNanos / 2, nowNanos) || ageNanos >= LONG_WORK_NANOS);
+        return ageNanos >= delayNanos
+                && (replica.hasStalled(delayNanos / 2, nowNanos)
+                        || (ageNanos >= LONG_WORK_NANOS && !replica.isOverloaded()));
     }
 
     /** It is as old as the hedges' delay. */

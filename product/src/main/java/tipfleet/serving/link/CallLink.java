@@ -72,6 +72,9 @@ public interface CallLink extends AutoCloseable {
     /** What a frame takes by the latest evidence: the wait for its slot, and the time until its receipt. */
     long delayNanos(long nowNanos);
 
+    /** Whether the replica has said that its processor has no time to spare. A link with few calls may be quick all the same. */
+    boolean isFull();
+
     /** How many calls may be unsettled. Every replica's windows take it about the same time. */
     int window();
 

@@ -13,6 +13,7 @@ public final class LinkClock {
     private static final long IDLE_BEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private boolean inFlight;
+    private boolean full;
     private long sentNanos;
     private long heardNanos;
     private long receiptNanos;
@@ -40,8 +41,8 @@ public final class LinkClock {
     }
 
     /** Whether a frame is due even with no call in it, so that a replica which has stopped is noticed. */
-    public boolean needsBeat(boolean busy, long nowNanos) {
-        return !inFlight && nowNanos - receiptNanos > (busy ? BUSY_BEAT_NANOS : IDLE_BEAT_NANOS);
+    public boolean needsBeat(boolean inUse, long nowNanos) {
+        return !inFlight && nowNanos - receiptNanos > (inUse ? BUSY_BEAT_NANOS : IDLE_BEAT_NANOS);
     }
 
     public void sent(long nowNanos) {
@@ -66,6 +67,15 @@ public final class LinkClock {
         tookNanos = heardNanos - sentNanos;
         long travelNanos = Math.max(1, tookNanos - heldNanos);
         roundTripNanos = roundTripNanos == 0 ? travelNanos : Math.min(roundTripNanos, travelNanos);
+    }
+
+    /** What the last receipt said of the replica's processor. */
+    public void setFull(boolean said) {
+        full = said;
+    }
+
+    public boolean isFull() {
+        return full;
     }
 
     /** How long the receipt has been overdue, with nothing else heard. */

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 
@@ -31,8 +32,10 @@ record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lost
         boolean isReceipt = fields.readBoolean();
         if (isReceipt && fields.isReadable()) {
             clock.receipt(MICROSECONDS.toNanos(fields.readInt()), MICROSECONDS.toNanos(fields.readUnsignedInt()));
+            clock.setFull(fields.readBoolean());
         } else if (isReceipt) {
             clock.receipt(coarseWaitNanos, 0);
+            clock.setFull(coarseWaitNanos > 0);
         }
         Refused lostRefusal = fields.isReadable()
                 ? new Refused(Refusals.LEDGER_LOST.code(), LinkFrames.readText(fields))
@@ -50,6 +53,7 @@ record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lost
         if (times != null) {
             out.writeInt((int) NANOSECONDS.toMicros(times.waitNanos()));
             out.writeInt((int) NANOSECONDS.toMicros(times.heldNanos()));
+            out.writeBoolean(Headroom.isFull());
         }
         if (!lostRefusal.equals(Refusals.LEDGER_LOST)) {
             LinkFrames.writeText(out, lostRefusal.message());

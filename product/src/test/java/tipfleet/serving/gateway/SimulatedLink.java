@@ -188,6 +188,7 @@ final class SimulatedLink implements CallLink {
                     fleet.after(oneWayNanos, () -> {
                         clock.heard(fleet.nowNanos);
                         clock.receipt(waitNanos, heldNanos);
+                        clock.setFull(replica.isFull());
                         window = told;
                         ready = true;
                         frame.forEach(item -> item.replied().run());
@@ -229,6 +230,11 @@ final class SimulatedLink implements CallLink {
     @Override
     public long delayNanos(long nowNanos) {
         return clock.delayNanos(nowNanos);
+    }
+
+    @Override
+    public boolean isFull() {
+        return clock.isFull();
     }
 
     @Override

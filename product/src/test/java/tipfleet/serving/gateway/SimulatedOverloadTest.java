@@ -41,6 +41,21 @@ class SimulatedOverloadTest {
     }
 
     @Test
+    void aFleetThatHasJustStartedKeepsItsCallsInTheirCellsThroughAnOverload() {
+        var fleet = new SimulatedFleet(SEED, 2, 8, 2);
+        fleet.replicas.forEach(SimulatedReplica::pause);
+        fleet.run(4, 0);
+        fleet.replicas.forEach(SimulatedReplica::resume);
+        fleet.run(2, 1.2 * fleet.capacity());
+        long before = sum(fleet.replicas, replica -> replica.callsFromOtherZones);
+
+        List<Request> later = fleet.run(2, 1.2 * fleet.capacity());
+
+        assertThat(sum(fleet.replicas, replica -> replica.callsFromOtherZones) - before)
+                .isLessThan(later.size() / 100);
+    }
+
+    @Test
     void noReplicaGetsCallsFromManyMoreThanTwelveOfNinetyGateways() {
         var fleet = new SimulatedFleet(SEED, 1, 16, 90);
 

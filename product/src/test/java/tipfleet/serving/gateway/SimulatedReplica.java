@@ -70,6 +70,10 @@ final class SimulatedReplica {
         return paused ? 0 : Math.max(0, speed - (double) IMPORT_NANOS / BLOCK_NANOS) * SECOND / MEAN_NANOS;
     }
 
+    boolean isFull() {
+        return idleShare < 0.07;
+    }
+
     boolean isPaused() {
         return paused;
     }
