@@ -38,6 +38,10 @@ public final class Hedging {
         stretch = Math.min(MOST_STRETCH, stretch * (1 + STRETCH_STEP));
     }
 
+    public long medianNanos() {
+        return (long) medianNanos;
+    }
+
     public long delayNanos() {
         return (long) Math.min(
                 stretch * Math.max(MEDIANS_UNTIL_LATE * medianNanos, SHORTEST_DELAY_NANOS), LONGEST_DELAY_NANOS);

@@ -65,6 +65,7 @@ public final class TipPoller {
     private List<AgreeingNodes> majorities = List.of();
     private long spacing;
     private long mergerSpacing;
+    private long leastSpacing;
     private Poll poll = new Poll(0);
     private long polledAt = Timing.LONG_AGO;
 
@@ -126,6 +127,7 @@ public final class TipPoller {
         boolean mergerSuffices = merger.isPrompt(mergerPatience, now)
                 && !(isPolling() && now - waiting.getFirst().since() >= mergerPatience);
         spacing = mergerSuffices ? mergerSpacing : Math.min(MOST_SPACING, nodesSpacing(now));
+        spacing = Math.max(spacing, leastSpacing);
         if (now >= nextPollAt()) {
             polledAt = now;
             poll = new Poll(poll.number() + 1);
@@ -147,6 +149,11 @@ public final class TipPoller {
         if (isPolling() && now < polledAt + patience) {
             deadline = Math.min(deadline, polledAt + patience);
         }
+    }
+
+    /** From the next tick on, keeps polls this far apart even if the nodes would take more. */
+    public void spaceAtLeast(long nanos) {
+        leastSpacing = nanos;
     }
 
     /** How far apart it keeps its polls now. */

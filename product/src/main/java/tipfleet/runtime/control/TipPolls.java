@@ -110,6 +110,11 @@ public final class TipPolls implements AutoCloseable {
         return poller.spacingNanos();
     }
 
+    /** See {@link TipPoller#spaceAtLeast}. */
+    public synchronized void spaceAtLeast(long nanos) {
+        poller.spaceAtLeast(nanos);
+    }
+
     /** The polling loop. */
     public EventLoop loop() {
         return loop;

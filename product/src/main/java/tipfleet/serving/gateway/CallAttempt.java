@@ -21,6 +21,12 @@ final class CallAttempt implements CallLink.Caller {
     private int id;
     private boolean heardOf;
     private boolean costly;
+    private boolean meeting;
+    private boolean usedMeeter;
+
+    /** Since when the call has waited only for its replica. */
+    private long keptSinceNanos;
+
     private boolean over;
     private boolean cancelled;
     private boolean wasRefused;
@@ -30,6 +36,7 @@ final class CallAttempt implements CallLink.Caller {
         this.forwarder = forwarder;
         this.replica = replica;
         this.sentNanos = sentNanos;
+        keptSinceNanos = sentNanos;
     }
 
     void send(TipId tip, Call asked) {
@@ -59,26 +66,32 @@ final class CallAttempt implements CallLink.Caller {
         return wasRefused;
     }
 
+    /** Whether this gateway has worked on its needs. Another attempt would bring the same needs here again. */
+    boolean usedMeeter() {
+        return usedMeeter;
+    }
+
     /** Whether an answer may still come, from a replica that is alive. */
     boolean hasHope(long nowNanos) {
         return !over && !replica.isSilent(nowNanos);
     }
 
     /**
-     * Whether another replica would probably answer sooner: this one has stalled for half of the delay, or has kept the call for very long, and not in an overload. A call
-     * that is slow at a replica which replies is slow because of what it asks, or of load, and a hedge would only repeat the work.
+     * Whether another replica would probably answer sooner: this one has stalled for half of the delay, or has kept the call for very long outside an
+     * overload. A call that is slow at a replica which replies is slow because of what it asks, or of load, and a hedge would only repeat the work.
+     * So would one for a call that waits for this gateway.
      */
     boolean isLate(long delayNanos, long nowNanos) {
-        long ageNanos = nowNanos - sentNanos;
-        return ageNanos >= delayNanos
-                && (replica.hasStalled(delayNanos / 2, nowNanos)
-                        || (ageNanos >= LONG_WORK_NANOS && !replica.isOverloaded()));
+        if (meeting || nowNanos - sentNanos < delayNanos) {
+            return false;
+        }
+        return replica.hasStalled(delayNanos / 2, nowNanos)
+                || (nowNanos - keptSinceNanos >= LONG_WORK_NANOS && !replica.isOverloaded());
     }
 
-    /** It is as old as the hedges' delay. */
-    void aged(long nowNanos) {
+    /** Has its call do whatever is due. */
+    void review(long nowNanos) {
         if (!over) {
-            forwarder.watch(call);
             call.advance(nowNanos);
         }
     }
@@ -102,6 +115,13 @@ final class CallAttempt implements CallLink.Caller {
     }
 
     @Override
+    public void meeting(boolean underWay) {
+        usedMeeter = true;
+        keptSinceNanos = forwarder.nowNanos();
+        meeting = underWay;
+    }
+
+    @Override
     public void turnedCostly() {
         call.turnedCostly(this, costly);
         costly = true;
@@ -122,7 +142,7 @@ final class CallAttempt implements CallLink.Caller {
         if (!over) {
             over = true;
             wasRefused = true;
-            call.refused(refused);
+            call.refused(this, refused);
         }
     }
 

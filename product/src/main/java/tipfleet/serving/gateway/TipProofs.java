@@ -13,6 +13,8 @@ public interface TipProofs {
 
     void onResult(Runnable listener);
 
+    default void spaceAtLeast(long nanos) {}
+
     /** No poll is answered while a rewind founds its generation, so one that fails then says so. */
     static TipProofs of(TipPolls polls, BooleanSupplier rewinding) {
         return new TipProofs() {
@@ -28,6 +30,11 @@ public interface TipProofs {
                 return result.tip() == null && rewinding.getAsBoolean()
                         ? new PollResult(result.poll(), TipId.rewinding(0))
                         : result;
+            }
+
+            @Override
+            public void spaceAtLeast(long nanos) {
+                polls.spaceAtLeast(nanos);
             }
 
             @Override

@@ -38,6 +38,9 @@ public interface CallLink extends AutoCloseable {
         /** The call waits for an owner or the archive, as it would at any other replica. */
         void waitsElsewhere();
 
+        /** This gateway has begun to meet a round of the call's needs, or has ended that. */
+        void meeting(boolean underWay);
+
         /** The replica has found the call to be costly, or its large answer has begun to arrive. */
         void turnedCostly();
 

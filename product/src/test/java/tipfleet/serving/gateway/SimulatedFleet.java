@@ -49,6 +49,10 @@ final class SimulatedFleet {
     final List<SimulatedReplica> replicas = new ArrayList<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
     long nowNanos;
+    long archiveNanos = 25 * MILLISECOND;
+
+    /** Whether the gateways fail to meet every need. */
+    boolean needsFail;
 
     private record Event(long dueNanos, long order, Runnable action) {}
 

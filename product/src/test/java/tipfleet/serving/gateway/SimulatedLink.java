@@ -27,8 +27,6 @@ import tipfleet.storage.search.Findings;
 
 /** Both ends of a link, on the product's {@link LinkClock}. Its gateway meets a call's needs at the key's owner and at the archive. */
 final class SimulatedLink implements CallLink {
-    private static final long ARCHIVE_NANOS = 25 * MILLISECOND;
-
     /** After this, a search that has no reply is left to the archive. */
     private static final long SEARCH_PATIENCE_NANOS = 100 * MILLISECOND;
 
@@ -93,12 +91,13 @@ final class SimulatedLink implements CallLink {
         boolean old = shard != ReplicaChooser.NO_SHARD && fleet.random.nextDouble() < SimulatedReplica.OLD_SHARE;
         List<String> owners = old ? gateway.share().owners().of(shard) : List.of(replica.id);
         boolean own = owners.contains(replica.id);
-        long archiveNanos = fleet.random.nextDouble() < SimulatedReplica.ARCHIVE_SHARE ? ARCHIVE_NANOS : 0;
+        long archiveNanos = fleet.random.nextDouble() < SimulatedReplica.ARCHIVE_SHARE ? fleet.archiveNanos : 0;
         add(new Item(true, SimulatedReplica.CALL_NANOS + (old && own ? SimulatedReplica.SEARCH_NANOS : 0), () -> {
             if (own && archiveNanos == 0) {
                 answer(id);
             } else if (callers.containsKey(id)) {
                 caller.waitsElsewhere();
+                caller.meeting(true);
                 Runnable supply = () -> fleet.after(archiveNanos, () -> supply(id));
                 if (own) {
                     supply.run();
@@ -119,7 +118,7 @@ final class SimulatedLink implements CallLink {
                 found.run();
             }
         };
-        fleet.after(ARCHIVE_NANOS + (ordered.isEmpty() ? 0 : SEARCH_PATIENCE_NANOS), once);
+        fleet.after(fleet.archiveNanos + (ordered.isEmpty() ? 0 : SEARCH_PATIENCE_NANOS), once);
         if (!ordered.isEmpty()) {
             SimulatedLink owner = gateway.links.get(ordered.getFirst());
             owner.searches++;
@@ -129,7 +128,9 @@ final class SimulatedLink implements CallLink {
 
     private void supply(int id) {
         if (callers.containsKey(id)) {
-            add(new Item(false, SimulatedReplica.RERUN_NANOS, () -> answer(id)));
+            callers.get(id).meeting(false);
+            Runnable refuse = () -> end(id, caller -> caller.refused(Refusals.NO_HISTORY));
+            add(new Item(false, SimulatedReplica.RERUN_NANOS, fleet.needsFail ? refuse : () -> answer(id)));
         }
     }
 

@@ -176,6 +176,20 @@ class SimulatedOverloadTest {
                 .isLessThan(requests.size() / 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void needsThatTheGatewayMeetsSlowlyOrFailsAreNotBroughtToItAgain(boolean fail) {
+        var fleet = new SimulatedFleet(SEED, 2, 8, 2);
+        fleet.archiveNanos = 600_000_000;
+        fleet.needsFail = fail;
+
+        List<Request> requests = runToItsEnd(fleet, 2, 0.1 * fleet.capacity());
+
+        assertThat(requests).allMatch(request -> request.openTries == 0);
+        assertThat(sum(fleet.replicas, replica -> replica.calls))
+                .isLessThan(sum(requests, request -> request.tries) * 101 / 100);
+    }
+
     @Test
     void aStallIsHedgedButLoadIsNot() {
         var fleet = new SimulatedFleet(SEED, 2, 8, 6);

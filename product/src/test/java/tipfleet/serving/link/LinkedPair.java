@@ -57,6 +57,9 @@ final class LinkedPair implements AutoCloseable, Meeter {
         public void waitsElsewhere() {}
 
         @Override
+        public void meeting(boolean underWay) {}
+
+        @Override
         public void turnedCostly() {}
 
         @Override
