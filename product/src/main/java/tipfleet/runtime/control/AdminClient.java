@@ -92,7 +92,7 @@ public final class AdminClient {
                 node -> api.post(node.resolve("/v1/members/replace"), replacement, Move.class, CHANGE_TIMEOUT));
     }
 
-    /** @param claimed false if the archive was the fleet's own already */
+    /** The result of a claim, which is false if the archive was the fleet's own already. */
     public record Claim(boolean claimed) {}
 
     /** Has the leader claim a backup that has taken the archive's place. Returns whether there was one. */
