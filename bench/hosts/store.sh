@@ -41,7 +41,7 @@ run_store() {
 serve_past() {
   await_bucket
   ((index == 1)) || door=${stores[1]} await_archive
-  BUILT=1 "$home/bench/aged" --days "$days" --block-size "$block_size" --seed "$seed" --bind "$listen" --serve "$aged_port" \
+  BUILT=1 HEAP=$aged_heap "$home/bench/aged" --days "$days" --block-size "$block_size" --seed "$seed" --bind "$listen" --serve "$aged_port" \
     --prepare --reads-per-prefix $((reads_per_prefix / (${#stores[@]} - 1))) "${aged_options[@]}" "${bucket[@]}"
 }
 

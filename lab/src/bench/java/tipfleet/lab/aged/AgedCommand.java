@@ -224,8 +224,8 @@ final class AgedCommand implements Callable<Integer> {
                 history.prepare();
             }
             archive.found();
-            try (var server =
-                    new S3Server(archive, () -> archive.requests().toString(), new InetSocketAddress(address, port))) {
+            try (var server = new S3Server(
+                    archive, () -> archive.requests() + history.layouts(), new InetSocketAddress(address, port))) {
                 server.setHabits(habits);
                 System.out.println("Serving --archive s3://" + S3Server.BUCKET + " --archive-endpoint " + server.url());
                 Thread.currentThread().join();

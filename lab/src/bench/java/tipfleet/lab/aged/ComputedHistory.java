@@ -2,6 +2,8 @@ package tipfleet.lab.aged;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -11,8 +13,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -34,6 +38,8 @@ import tipfleet.storage.run.SizedRun;
 final class ComputedHistory {
     private static final Pattern BLOCK_KEY = Pattern.compile(ArchiveKeys.BLOCKS + "../([0-9a-f]{64})\\.[0-9a-f]{64}");
 
+    private record Cost(LongAdder count, LongAdder nanos) {}
+
     final LedgerSettings settings;
     final ComputedBlocks blocks;
     final ComputedParts parts;
@@ -42,6 +48,7 @@ final class ComputedHistory {
     volatile Catalog catalog;
 
     private final NavigableMap<String, SizedRun> byFolder = new ConcurrentSkipListMap<>();
+    private final Map<String, Cost> layouts = new ConcurrentSkipListMap<>();
     private final Map<String, SizedRun> runOfFolder = new ConcurrentHashMap<>();
 
     /** A year's base of histories takes 1 GB of it. */
@@ -74,7 +81,7 @@ final class ComputedHistory {
 
     void prepare() {
         catalog.runs(Indexes.HISTORY.base())
-                .forEach(base -> base.run().parts().parallel().forEach(part -> files.get(part, parts::file)));
+                .forEach(base -> base.run().parts().parallel().forEach(part -> files.get(part, this::layOut)));
     }
 
     /** The height of the block whose file has that key. */
@@ -89,7 +96,7 @@ final class ComputedHistory {
 
     Optional<ComputedFile> file(String key) {
         return part(key)
-                .map(part -> isHashed(part) ? parts.file(part) : files.get(part, parts::file))
+                .map(part -> isHashed(part) ? parts.file(part) : files.get(part, this::layOut))
                 .or(() -> height(key).map(blocks::file))
                 .or(() -> parity.file(key));
     }
@@ -99,6 +106,29 @@ final class ComputedHistory {
         return key.startsWith(ArchiveKeys.BLOCKS)
                 ? height(key).filter(blocks::isComputed).map(blocks::file)
                 : part(key).map(part -> isHashed(part) ? parts.file(part) : files.getIfPresent(part));
+    }
+
+    /** Lines that say how many parts of each shape have been laid out, and in how much processor time. It is most of a cold server's work. */
+    String layouts() {
+        return layouts.entrySet().stream()
+                .map(shape -> "layouts of %s: %s\nms for layouts of %1$s: %d\n"
+                        .formatted(
+                                shape.getKey(),
+                                shape.getValue().count(),
+                                shape.getValue().nanos().sum() / 1_000_000))
+                .collect(Collectors.joining());
+    }
+
+    private ComputedFile layOut(Part part) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNanos = threads.getCurrentThreadCpuTime();
+        ComputedFile file = parts.file(part);
+        Cost cost = layouts.computeIfAbsent(
+                part.run().kind() + " for " + (part.run().last() - part.run().first() + 1) + " heights",
+                _ -> new Cost(new LongAdder(), new LongAdder()));
+        cost.count().increment();
+        cost.nanos().add(threads.getCurrentThreadCpuTime() - startNanos);
+        return file;
     }
 
     private static boolean isHashed(Part part) {

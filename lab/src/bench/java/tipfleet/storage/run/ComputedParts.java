@@ -74,6 +74,7 @@ public final class ComputedParts {
                 ? IntStream.rangeClosed(
                                 points.accountRankNear(part.firstPoint()), points.accountRankNear(part.lastPoint()))
                         .mapToLong(points::accountAt)
+                        .filter(account -> past.of((int) account).anyBetween(run.first(), run.last()))
                 : LongStream.empty();
         return lists(part, accounts, account -> new AccountEntries(run, (int) account));
     }
@@ -252,14 +253,16 @@ public final class ComputedParts {
         /** Heights fall, so two of one size have only such between them. */
         @Override
         public int alike(int entry) {
-            int end = isHistory && isWhole(entry) ? Math.min(kept, policy.wholePerAccount()) : kept;
-            boolean isEven = end - entry > 1
-                    && Fields.varintSize(height(entry) - run.first())
-                            == Fields.varintSize(height(end - 1) - run.first())
-                    && (!isHistory
-                            || Fields.varintSize(mentions.lowestRow() + 1L)
-                                    == Fields.varintSize(mentions.highestRow() + 1L));
-            return isEven ? end - entry : 1;
+            if (isHistory
+                    && Fields.varintSize(mentions.lowestRow() + 1L) != Fields.varintSize(mentions.highestRow() + 1L)) {
+                return 1;
+            }
+            int count = (isHistory && isWhole(entry) ? Math.min(kept, policy.wholePerAccount()) : kept) - entry;
+            int bytes = count > 1 ? Fields.varintSize(height(entry) - run.first()) : 0;
+            while (count > 1 && Fields.varintSize(height(entry + count - 1) - run.first()) != bytes) {
+                count /= 2;
+            }
+            return Math.max(1, count);
         }
 
         @Override

@@ -98,6 +98,13 @@ public final class ComputedPast {
             return Math.ceilDiv((height + 1 - FIRST_HEIGHT) * 2 * band.rows() - turn, band.accounts());
         }
 
+        /** Whether any is in those heights or between them. */
+        public boolean anyBetween(long lowest, long highest) {
+            long turns = (highest + 1 - lowest) * 2 * band.rows();
+            return turns >= band.accounts()
+                    || Math.floorMod(turn - (lowest - FIRST_HEIGHT) * 2 * band.rows(), band.accounts()) < turns;
+        }
+
         /** If not, no block has more than one. */
         public boolean areInEveryBlock() {
             return band.accounts() < 2 * band.rows();
