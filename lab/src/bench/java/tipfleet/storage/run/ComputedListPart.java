@@ -92,7 +92,7 @@ final class ComputedListPart implements ComputedFile {
                 int valueLength = of.valueLength(entry);
                 int bytes = Fields.varintSize(2L * valueLength)
                         + Fields.varintSize(of.height(entry) - part.run().first())
-                        + Fields.varintSize(of.index(entry) + 1L)
+                        + of.indexBytes(entry)
                         + valueLength;
                 int room = pages.getLast().position() + fullBytes - position;
                 int taken = Math.clamp(Math.ceilDiv(room, bytes), 1, Math.min(of.alike(entry), mostEntries - inPage));
@@ -123,13 +123,19 @@ final class ComputedListPart implements ComputedFile {
                     out.put(of.key());
                 }
                 Fields.putVarint(out, of.height(entry) - part.run().first());
-                Fields.putVarint(out, of.index(entry) + 1L);
+                putPadded(out, of.index(entry) + 1, of.indexBytes(entry));
                 of.putValue(entry, out);
             }
         }
         return new Piece(
                 start.position(),
                 out.putInt(PartLayout.pageCheck(layout.seal(), start.position(), out.array(), 0, out.position())));
+    }
+
+    private static void putPadded(ByteBuffer out, int value, int bytes) {
+        for (int at = 0; at < bytes; at++) {
+            out.put((byte) ((value >>> (7 * at) & 0x7F) | (at < bytes - 1 ? 0x80 : 0)));
+        }
     }
 
     private Piece filterBlock(int block) {

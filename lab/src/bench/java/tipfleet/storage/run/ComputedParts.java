@@ -250,13 +250,18 @@ public final class ComputedParts {
             return isByBlock() ? run.last() - entry : mentions.height(newest - entry);
         }
 
+        /**
+         * All of an account's rows take the bytes of its highest, which for 2 bands in 26 is a byte more than a writer gives some. Otherwise
+         * a layout would have to visit each of their entries.
+         */
+        @Override
+        public int indexBytes(int entry) {
+            return isHistory && entry != kept ? Fields.varintSize(mentions.highestRow() + 1L) : 1;
+        }
+
         /** Heights fall, so two of one size have only such between them. */
         @Override
         public int alike(int entry) {
-            if (isHistory
-                    && Fields.varintSize(mentions.lowestRow() + 1L) != Fields.varintSize(mentions.highestRow() + 1L)) {
-                return 1;
-            }
             int count = (isHistory && isWhole(entry) ? Math.min(kept, policy.wholePerAccount()) : kept) - entry;
             int bytes = count > 1 ? Fields.varintSize(height(entry) - run.first()) : 0;
             while (count > 1 && Fields.varintSize(height(entry + count - 1) - run.first()) != bytes) {

@@ -118,10 +118,6 @@ public final class ComputedPast {
             return band.firstRow() + (int) (payment(number) % band.rows());
         }
 
-        public int lowestRow() {
-            return band.firstRow();
-        }
-
         public int highestRow() {
             return band.firstRow() + band.rows() - 1;
         }

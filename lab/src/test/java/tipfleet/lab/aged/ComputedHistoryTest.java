@@ -9,13 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.synthetic.ComputedPast;
+import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.SyntheticLedger;
 import tipfleet.protocol.chain.BlockInfo;
@@ -135,6 +138,35 @@ class ComputedHistoryTest {
                 assertThat(computed).as("%s", part).hasSize(Files.size(real));
             });
         }
+    }
+
+    /** These blocks have rows on both sides of 127, where a varint grows. */
+    @Test
+    void paddedRowsOfLargerBlocksReadBackAsThePastHasThem() throws IOException {
+        LedgerSettings larger = LedgerSettings.of(3, 100_000, Duration.ofSeconds(2))
+                .withAccounts(1501)
+                .withPastBlocks(200);
+        var computed = new ComputedHistory(larger, POLICY, 0, MergePlanner.BASE_LEVEL);
+        var past = new ComputedPast(larger);
+        var derived = new Derived(larger);
+        SortedRun run = new SortedRun(Indexes.HISTORY, SyntheticLedger.FIRST_HEIGHT, past.topHeight(), 0, 0);
+        Path file = Files.write(
+                folder.resolve("padded"), computed.parts.file(new Part(run, 0)).read(0, Integer.MAX_VALUE));
+
+        List<RunEntry> found = entries(new Part(run, 0), file);
+
+        assertThat(found).hasSize(2 * larger.pastBlocks() * larger.meanPayments());
+        assertThat(found).anyMatch(entry -> entry.index() > 127);
+        assertThat(found.stream().map(entry -> List.of(entry.height(), (long) entry.index())))
+                .containsExactlyElementsOf(IntStream.range(0, larger.accounts())
+                        .boxed()
+                        .sorted(Comparator.comparing(
+                                account -> shards.point(derived.address(account)), Long::compareUnsigned))
+                        .map(past::of)
+                        .flatMap(mentions -> LongStream.iterate(
+                                        mentions.countTo(run.last()) - 1, i -> i >= 0, i -> i - 1)
+                                .mapToObj(i -> List.of(mentions.height(i), (long) mentions.row(i))))
+                        .toList());
     }
 
     /** A fold cannot fetch the transactions that a cut leaves out of a crowded slot, so the blocks claim room for them all. */
