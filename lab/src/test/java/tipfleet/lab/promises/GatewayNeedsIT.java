@@ -96,7 +96,7 @@ class GatewayNeedsIT {
             fleet.restart(node);
         }
         fleet.awaitTheCallForARestore();
-        Launcher.Result restore = fleet.run("restore");
+        Launcher.Result restore = fleet.run("restore", "--force");
         assertThat(restore.status()).as(restore.err()).isZero();
         awaitNeedsMetByTheGateway(publishAfter(rewound, 1));
     }
