@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import tipfleet.runtime.os.Metrics;
-import tipfleet.serving.peer.PeerLinks;
+import tipfleet.serving.peer.SearchLinks;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreUsage;
@@ -14,7 +14,7 @@ import tipfleet.storage.store.StoreUsage;
 final class HistoryMetrics {
     private HistoryMetrics() {}
 
-    static void register(PrometheusRegistry registry, BlockStore store, UpkeepThreads upkeep, PeerLinks peers) {
+    static void register(PrometheusRegistry registry, BlockStore store, UpkeepThreads upkeep, SearchLinks peers) {
         registerUsage(registry, store);
         HistoryCounters counters = store.counters();
         counter(registry, "archive_reads", "Ranged reads of the archive.", counters.archiveReads);

@@ -11,7 +11,7 @@ import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.protocol.roster.Site;
 import tipfleet.protocol.shard.OwnerTracker;
 import tipfleet.protocol.shard.Owners;
-import tipfleet.serving.peer.PeerLinks;
+import tipfleet.serving.peer.SearchLinks;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.store.BlockStore;
@@ -20,7 +20,7 @@ import tipfleet.storage.store.Upkeep;
 /** Works out this replica's {@link Duties} from the roster, and tells its searches where the others are. */
 final class Membership {
     private final String self;
-    private final PeerLinks peers;
+    private final SearchLinks peers;
     private final OwnerTracker tracker = new OwnerTracker();
     private volatile Roster roster = Roster.EMPTY;
 
@@ -28,7 +28,7 @@ final class Membership {
     private Set<String> live = Set.of();
     private List<String> active = List.of();
 
-    Membership(String self, PeerLinks peers) {
+    Membership(String self, SearchLinks peers) {
         this.self = self;
         this.peers = peers;
     }

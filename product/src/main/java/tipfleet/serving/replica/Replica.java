@@ -44,7 +44,7 @@ import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
-import tipfleet.serving.peer.PeerLinks;
+import tipfleet.serving.peer.SearchLinks;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.relay.RelayStorage;
@@ -98,7 +98,7 @@ final class Replica implements AutoCloseable {
         Metrics.diskFree(metrics, data);
         rewind.apply(data.path(), archive);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
-        PeerLinks peers = parts.add(new PeerLinks(network, loops.queries().next()));
+        SearchLinks peers = parts.add(new SearchLinks(network, loops.queries().next()));
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));

@@ -40,8 +40,8 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Part;
-import tipfleet.storage.run.PartFiles;
-import tipfleet.storage.run.PartFiles.Keyed;
+import tipfleet.storage.run.WrittenParts;
+import tipfleet.storage.run.WrittenParts.Keyed;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunFormat;
 import tipfleet.storage.run.RunKey;
@@ -371,7 +371,7 @@ class NeedMeeterTest {
         }
 
         private void upload(SortedRun run, Keyed entry) throws IOException {
-            bucket.put(ArchivedRuns.key(new Part(run, 0)), PartFiles.of(run, SHARDS, List.of(entry), folder), PATIENCE);
+            bucket.put(ArchivedRuns.key(new Part(run, 0)), WrittenParts.of(run, SHARDS, List.of(entry), folder), PATIENCE);
         }
     }
 }

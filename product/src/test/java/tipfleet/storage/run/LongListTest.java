@@ -21,7 +21,7 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.PartSearches;
-import tipfleet.storage.run.PartFiles.Keyed;
+import tipfleet.storage.run.WrittenParts.Keyed;
 
 /** One account has a transaction in each block of a run that only the archive has. */
 class LongListTest {
@@ -41,7 +41,7 @@ class LongListTest {
                 .mapToObj(height ->
                         new Keyed(RunKey.of(SHARDS, BUSY), new RunEntry(height, 0, Bytes.wrap(valueAt(height)))))
                 .toList();
-        file = PartFiles.of(PART.run(), SHARDS, entries, folder);
+        file = WrittenParts.of(PART.run(), SHARDS, entries, folder);
     }
 
     /** The reads share 0.85 s. */

@@ -10,11 +10,11 @@ import java.util.List;
 import tipfleet.protocol.shard.Shards;
 
 /** Writes the files of parts with given entries. */
-public final class PartFiles {
+public final class WrittenParts {
     /** An entry with its key. */
     public record Keyed(RunKey key, RunEntry entry) {}
 
-    private PartFiles() {}
+    private WrittenParts() {}
 
     /** The bytes of a run's only part. The entries come oldest first. */
     public static byte[] of(SortedRun run, Shards shards, List<Keyed> entries, Path scratch) throws IOException {

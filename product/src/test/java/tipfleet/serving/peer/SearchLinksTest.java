@@ -40,7 +40,7 @@ import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 
 /** Real links to query ports whose owners each have some heights, and may stall. */
-class PeerLinksTest {
+class SearchLinksTest {
     private static final Search SEARCH =
             new Search(Indexes.HISTORY, RunKey.of(new Shards(1), new Address(2, 3, -4)), 9, Search.WHOLE_BLOCK, 0, 100);
     private static final List<String> BOTH = List.of("first", "second");
@@ -50,7 +50,7 @@ class PeerLinksTest {
     private final Network network = Network.loopback(credentials);
     private final Network older = OlderNetworks.ofLastRelease(credentials);
     private final EventLoop loop = loops().next();
-    private final PeerLinks searches = new PeerLinks(network, loop);
+    private final SearchLinks searches = new SearchLinks(network, loop);
     private final Map<String, Endpoint> endpoints = new HashMap<>();
     private final CompletableFuture<Boolean> unstalled = new CompletableFuture<>();
 
@@ -123,7 +123,7 @@ class PeerLinksTest {
     void aReplicaAsksAndIsAskedByOneOfRelease080() {
         start("first", search -> downTo(0, search));
         start("second", search -> downTo(0, search), older);
-        PeerLinks fromOlder = open.add(new PeerLinks(older, loop));
+        SearchLinks fromOlder = open.add(new SearchLinks(older, loop));
         fromOlder.replicasChanged(Map.copyOf(endpoints));
 
         eventually().until(() -> searches.ask(List.of("second"), SEARCH).join().equals(downTo(0, SEARCH)));

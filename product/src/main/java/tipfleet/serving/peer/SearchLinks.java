@@ -18,7 +18,7 @@ import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.PeerSearch;
 
 /** A replica's links to other replicas, for the needs that no gateway meets. Any thread may use it. */
-public final class PeerLinks implements PeerSearch, AutoCloseable {
+public final class SearchLinks implements PeerSearch, AutoCloseable {
     private final Network network;
     private final EventLoop loop;
     private final OwnerSearches searches;
@@ -28,7 +28,7 @@ public final class PeerLinks implements PeerSearch, AutoCloseable {
     private Map<String, Endpoint> endpoints = Map.of();
 
     /** A search that begins on that loop needs no other thread, so it should be one that answers queries. */
-    public PeerLinks(Network network, EventLoop loop) {
+    public SearchLinks(Network network, EventLoop loop) {
         this.network = network;
         this.loop = loop;
         searches = new OwnerSearches(loop, new OnLoop(), new RetryBudget());
