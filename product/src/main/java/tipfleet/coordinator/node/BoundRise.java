@@ -2,6 +2,7 @@ package tipfleet.coordinator.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -52,6 +53,9 @@ final class BoundRise {
                     log.accept(new Command.RaiseLevel(rise.term(), rise.level(), binding.bind(host.chain())));
                     return;
                 }
+            } catch (RejectedExecutionException e) {
+                LOG.debug("the node stops before the level has risen", e);
+                return;
             } catch (IOException e) {
                 if (tries % TRIES_BETWEEN_WARNINGS == 0) {
                     LOG.warn("feature level {} waits, since {}", rise.level(), e.getMessage());
