@@ -63,6 +63,7 @@
 - [With 400 links, an overload's admitted calls were still late](steering-swings-with-400-links.md)
 - [A port that clients flood refuses late](flooded-port-refuses-late.md)
 - [Replicas that caught up with a backlog refused most calls until it had ended](backlog-starves-queries.md)
+- [A rewind, or a staged block that nobody had, limited queries for 30 s](idle-replica-throttles-queries.md)
 - [A very slow replica's calls for old history took so long that clients asked twice](slow-replica-doubles-old-calls.md)
 - [After its own pause, a front gave 408 to a request that had arrived whole](paused-front-gives-false-408.md)
 - [Behind a balancer, a pinned call still gave a lagging node's error](pinned-call-behind-balancer.md)

@@ -1,6 +1,6 @@
 # Replicas that caught up with a backlog refused most calls until it had ended
 
-Found by a model that read and measured [the pause for imports](surge-holds-the-tip.md), which had caused it. Three one-core replicas with packets of 250 µs were stopped for 40 s, while blocks of 25 MB came every 2 s. Then they got 600 requests a second, which they had carried before. **Partly open.**
+Found by a model that read and measured [the pause for imports](surge-holds-the-tip.md), which had caused it. Three one-core replicas with packets of 250 µs were stopped for 40 s, while blocks of 25 MB came every 2 s. Then they got 600 requests a second, which they had carried before. The rule is since [replaced](../../blocks-go-first.md), which ended what stays below.
 
 **Cause.** A replica that lacked over eight blocks counted as late, in case the ledger was faster than it. So did one that had stored nothing for a second, though a backlog's blocks are stored two at a time.
 
