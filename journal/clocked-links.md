@@ -31,6 +31,9 @@ Three calls in ten read an archive 25 ms away. Each figure is from 8 s, on a sha
 
 With six links, the clock sends no fewer packets than the old rules did. It gives shorter waits with far less code. The packets and wake-ups that are gone are those of the archive, since needs now ride on the link.
 
+On fast cores, with one link at 10,000 requests/s of the standard mix, a request cost the replica 16 to 20 µs against 20 to 22, and the gateway 38 against 36 to 43. The median wait rose from 0.7 to 1.0 ms to between 1.1 and 1.6,
+since those cores were shared with the client and so had slots. Those are four measurements each, in two alternating runs on a busy machine.
+
 ### Should a result wait for a slot?
 
 The same fleet took each variant in turn, twice, at 1,350 requests/s. The p90 is a call with one round of needs.
