@@ -125,7 +125,13 @@ final class FleetReporter {
         status.replicas().stream()
                 .filter(replica -> !replica.drained())
                 .forEach(replica -> sites.put(replica.id(), new Site(replica.zone(), 0)));
-        return gateways.mostPerCell(new Cells(sites), MonotonicClock.nanos());
+        Cells cells = new Cells(sites);
+        Map<String, Integer> byZone = gateways.countByZone(MonotonicClock.nanos());
+        int all = byZone.values().stream().mapToInt(count -> count).sum();
+        return byZone.entrySet().stream()
+                .mapToDouble(zone -> cells.gatewaysEach(zone.getKey(), zone.getValue(), all))
+                .max()
+                .orElse(0);
     }
 
     private List<FleetView.Alarm> crowding(FleetStatus status) {

@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Stalls;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.shard.Cells;
 
 /**
  * The gateways that one coordinator node has heard lately. It is not logged: every node hears the same reports, and two
@@ -45,13 +44,11 @@ public final class GatewayLoads {
                 judge(Zones.key(load.zone())));
     }
 
-    /** The most gateways that send their calls to one of these cells. */
-    public synchronized double mostPerCell(Cells cells, long nowNanos) {
+    /** How many gateways each zone has, by its {@link Zones#key}. */
+    public synchronized Map<String, Integer> countByZone(long nowNanos) {
         forget(nowNanos);
         return gateways.values().stream()
-                .mapToDouble(heard -> cells.gatewaysEach(heard.zone(), countIn(heard.zone()), gateways.size()))
-                .max()
-                .orElse(0);
+                .collect(Collectors.toMap(heard -> Zones.key(heard.zone()), _ -> 1, Integer::sum));
     }
 
     private void forget(long nowNanos) {

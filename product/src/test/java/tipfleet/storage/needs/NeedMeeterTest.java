@@ -40,8 +40,6 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.run.Part;
-import tipfleet.storage.run.WrittenParts;
-import tipfleet.storage.run.WrittenParts.Keyed;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunFormat;
 import tipfleet.storage.run.RunKey;
@@ -49,6 +47,8 @@ import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.SettledRecord;
 import tipfleet.storage.run.SortedRun;
+import tipfleet.storage.run.WrittenParts;
+import tipfleet.storage.run.WrittenParts.Keyed;
 import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.Need;
 import tipfleet.storage.search.NeedSource;
@@ -371,7 +371,8 @@ class NeedMeeterTest {
         }
 
         private void upload(SortedRun run, Keyed entry) throws IOException {
-            bucket.put(ArchivedRuns.key(new Part(run, 0)), WrittenParts.of(run, SHARDS, List.of(entry), folder), PATIENCE);
+            bucket.put(
+                    ArchivedRuns.key(new Part(run, 0)), WrittenParts.of(run, SHARDS, List.of(entry), folder), PATIENCE);
         }
     }
 }
