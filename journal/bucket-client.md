@@ -72,9 +72,13 @@ copying headers whole showed in the total. A trial's own parser of HTTP was not 
 
 With no trained cache, a new process that is given this load at once fails 15 to 35% of its first 10 s, old and new alike, while it compiles.
 
+These are for one loop. On a real gateway of six cores, that loop also parsed what it read, took 265 µs for a read, and was full at 5,300 to 7,700 a second. Reads now run on up to four loops, each with its own connections.
+A schedule for each loop would have needed no lock, but would have split the limit, the turns and the budget. The figures above predate that change, whose gain we have not measured.
+
 ## Addresses
 
-A bucket is the same at each address, so new connections go round them all. A follower must not do that, since the nodes behind one name have different heads, and that looks like a fork. It keeps the last address that worked.
+A bucket is the same at each address, so new connections go round them all. Taking the connection that was idle last left one of eight real servers full, so a request now takes the address with the fewest under way.
+A follower must not do that, since the nodes behind one name have different heads, and that looks like a fork. It keeps the last address that worked.
 Connections are reviewed about once a minute, each at its own time. Replacing all when the list changes would repeat 150 handshakes at once, and Amazon's lists change often.
 While a name cannot be looked up, its last addresses serve. Otherwise replacing connections would have turned an outage of DNS into one of the archive.
 
@@ -95,7 +99,10 @@ That took a pass over 39,000 entries, and the 65,536 parts needed 1.9 GB of a ca
 | With `--prepare` | 135 to 170 |
 
 The first two changes were not measured apart. What is left is making hash pages and transactions, and the sockets. So 43,000 reads a second need about seven cores, before the cost of a real network's packets.
-The real hosts' cost was several times what we saw here, and we did not find why.
+
+**That was not the whole cost.** On real hosts a read then still took over 1 ms. The benchmark's mix has only first pages, but the load client turns pages too, so 3% of the reads went to runs of histories beyond the base's heads.
+Such a part is nearly always cold, and for a run of three days its layout took 62 ms. The rows of two bands have varints of two sizes, so each of their entries was still visited. Padding those made it 3 ms.
+We inferred this from the servers' counts, and profiled none of them. They now report the time that layouts take.
 
 ## The layout of keys
 
