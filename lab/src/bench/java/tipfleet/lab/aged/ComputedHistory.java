@@ -81,7 +81,7 @@ final class ComputedHistory {
 
     void prepare() {
         catalog.runs(Indexes.HISTORY.base())
-                .forEach(base -> base.run().parts().parallel().forEach(part -> files.get(part, this::layOut)));
+                .forEach(base -> base.run().parts().parallel().forEach(part -> files.put(part, layOut(part))));
     }
 
     /** The height of the block whose file has that key. */

@@ -62,6 +62,7 @@ public final class S3Server implements AutoCloseable {
     private static final String ROOT = "/" + BUCKET + "/";
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Pattern RANGE = Pattern.compile("bytes=([0-9]+)-([0-9]+)");
+    private static final List<Stray> STRAYS = List.of(Stray.values());
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** A store that can give some ranges with no wait and little work, and so on the server's loops. */
@@ -198,7 +199,7 @@ public final class S3Server implements AutoCloseable {
             long dueNanos = System.nanoTime() + now.waitNanos(random);
             String key = call.uri().startsWith(ROOT) ? call.uri().substring(ROOT.length()) : null;
             Stray stray = key != null && random.nextDouble() < now.strayShare()
-                    ? Stray.values()[random.nextInt(Stray.values().length)]
+                    ? STRAYS.get(random.nextInt(STRAYS.size()))
                     : null;
             strays.add(stray == null ? 0 : 1);
             Consumer<Answer> reply = answer -> {
