@@ -93,7 +93,7 @@ final class LinkedReplica {
      * count for more. A far or stalled one has a longer delay, and one that rests counts as a window fuller than it is.
      */
     long waitNanos(long nowNanos) {
-        long calls = link.unsettled() + waiting.size();
+        int calls = link.unsettled() + waiting.size();
         long restNanos = nowNanos - restsUntilNanos < 0 || isFaulty(nowNanos) ? WindowSizer.WORK_NANOS : 0;
         return link.delayNanos(nowNanos) + calls * WindowSizer.WORK_NANOS / link.window() + restNanos;
     }
