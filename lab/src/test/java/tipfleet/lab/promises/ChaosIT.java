@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,17 +67,7 @@ class ChaosIT {
                 pause archive for 2s + 1s kill follower for 2s
                 """);
 
-        Launcher.Result chaos = Launcher.run(
-                "chaos",
-                "--dir",
-                directory.resolve("run"),
-                "--script",
-                script,
-                "--deep-forks",
-                "--block-interval=100ms",
-                "--replicas=3",
-                "--rate=300",
-                "--exports=2");
+        Launcher.Result chaos = play(script, "--deep-forks", "--block-interval=100ms");
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
         assertThat(chaos.err()).contains("followed a fork of 17 blocks");
@@ -91,16 +82,7 @@ class ChaosIT {
                 clock-step feed for 6s by 1s
                 """);
 
-        Launcher.Result chaos = Launcher.run(
-                "chaos",
-                "--dir",
-                directory.resolve("run"),
-                "--script",
-                script,
-                "--block-size=115KB",
-                "--replicas=3",
-                "--rate=300",
-                "--exports=2");
+        Launcher.Result chaos = play(script, "--block-size=115KB");
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
         assertThat(chaos.err()).containsPattern("throttled: [1-9][0-9]*, stray errors: [1-9]");
@@ -136,5 +118,19 @@ class ChaosIT {
         assertThat(chaos.status()).isEqualTo(2);
         assertThat(chaos.err()).contains("is not empty");
         assertThat(directory.toFile().list()).containsExactly("precious");
+    }
+
+    private Launcher.Result play(Path script, String... options) throws Exception {
+        ProcessBuilder command = Launcher.command(
+                "chaos",
+                "--dir",
+                directory.resolve("run"),
+                "--script",
+                script,
+                "--replicas=3",
+                "--rate=300",
+                "--exports=2");
+        command.command().addAll(List.of(options));
+        return Launcher.run(command);
     }
 }
