@@ -41,6 +41,15 @@ class QueryShareTest {
     }
 
     @Test
+    void chosenBlockLimitsGatewaysCallsForTheSecondHalfOfTheGrace() {
+        asked = Asked.BY_GATEWAYS;
+        limits = limits.after(new Lacks(true, List.of(), blocks(IntStream.of(1))), nowNanos);
+
+        assertThat(shareAfter(SECOND / 5 - 1)).isEqualTo(1);
+        assertThat(shareAfter(1)).isEqualTo(TIP_SHARE);
+    }
+
+    @Test
     void lateBlockLimitsNothingWhileTheProcessorHasTimeToSpare() {
         busy = false;
         limits = limits.after(new Lacks(false, blocks(IntStream.of(1)), blocks(IntStream.of(1, 2))), nowNanos);

@@ -37,6 +37,13 @@ class SmallHostTest {
         }
     }
 
+    /** Only gateways that are given their replicas by hand can make so many. */
+    @ParameterizedTest
+    @CsvSource({"90,0.33,135", "90,0.33,190", "200,0,185", "400,0,185"})
+    void smallHostWithVeryManyLinksStaysTimelyToo(int links, double importShare, int usual) {
+        KnownIssue.shows(() -> smallHostLeavesItsOverloadThoughClientsAskAgain(links, importShare, usual));
+    }
+
     @ParameterizedTest
     @CsvSource({"3,0.65", "6,0.33", "12,0.65", "90,0.33", "90,0.65", "400,0.33"})
     void surgeLeavesImportsTheirTime(int links, double importShare) {
