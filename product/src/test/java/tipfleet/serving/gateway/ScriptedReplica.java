@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpRequest;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -22,24 +20,17 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
-import tipfleet.serving.admission.Workers;
-import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.DiskSearches;
-import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
-import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.TestServer;
-import tipfleet.serving.http.Upgrade;
-import tipfleet.serving.link.LinkUpgrade;
+import tipfleet.serving.link.ScriptedPort;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.BlockTransactionsRead;
-import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.search.Findings;
 
 /** A real port and links in front of a script. Each answer echoes its request, and names the epoch and this replica. */
@@ -88,46 +79,13 @@ final class ScriptedReplica implements AutoCloseable {
 
     ScriptedReplica(String name, Network network) {
         this.name = name;
-        var metrics = new QueryMetrics(new PrometheusRegistry());
-        var upgrade = new LinkUpgrade(
+        server = ScriptedPort.start(
                 name,
                 network,
                 (_, epoch, block, call, to) -> serve(epoch, block, call, to),
-                new DiskSearches(
-                        Findings::none, Workers.threads(1, Thread.ofVirtual().factory())),
-                metrics);
-        Upgrade noting = new Upgrade() {
-            @Override
-            public String protocol() {
-                return upgrade.protocol();
-            }
-
-            @Override
-            public void take(Channel channel, HttpRequest request, Backend backend) {
-                linksOpened.incrementAndGet();
-                links.add(channel);
-                channel.closeFuture().addListener(_ -> links.remove(channel));
-                upgrade.take(channel, request, backend);
-            }
-        };
-        Backend backend = new Backend() {
-            @Override
-            public void answer(Call call, Recipient recipient) {
-                throw new AssertionError("a gateway asks over its link");
-            }
-
-            @Override
-            public boolean ready() {
-                return mood != Mood.UNREADY;
-            }
-        };
-        server = new QueryServer(
-                Listening.on(new Endpoint("127.0.0.1", 0)),
-                TestServer.PATIENT,
-                new JsonRpc(),
-                metrics,
-                _ -> backend,
-                List.of(noting),
+                Findings::none,
+                () -> mood != Mood.UNREADY,
+                this::opened,
                 loop);
     }
 
@@ -171,6 +129,12 @@ final class ScriptedReplica implements AutoCloseable {
     public void close() {
         resume();
         Transport.stop(loop);
+    }
+
+    private void opened(Channel link) {
+        linksOpened.incrementAndGet();
+        links.add(link);
+        link.closeFuture().addListener(_ -> links.remove(link));
     }
 
     private void serve(long epoch, Hash block, Call call, Recipient to) {

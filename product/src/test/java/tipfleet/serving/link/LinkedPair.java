@@ -5,10 +5,7 @@ import static tipfleet.serving.http.TestServer.eventually;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpRequest;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -22,18 +19,11 @@ import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.TipGate.Refused;
-import tipfleet.serving.admission.Workers;
-import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.DiskSearches;
-import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.api.Answer;
-import tipfleet.serving.http.Listening;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.TestServer;
-import tipfleet.serving.http.Upgrade;
-import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
 
@@ -91,41 +81,13 @@ final class LinkedPair implements AutoCloseable, Meeter {
     }
 
     LinkedPair(Network gateway, Network replica) {
-        var metrics = new QueryMetrics(new PrometheusRegistry());
-        var searches = new DiskSearches(
+        QueryServer server = ScriptedPort.start(
+                "replica",
+                replica,
+                (_, _, _, _, to) -> arrived.add(to),
                 search -> disk.apply(search),
-                Workers.threads(1, Thread.ofVirtual().factory()));
-        var upgrade = new LinkUpgrade("replica", replica, (_, _, _, _, to) -> arrived.add(to), searches, metrics);
-        Upgrade noting = new Upgrade() {
-            @Override
-            public String protocol() {
-                return upgrade.protocol();
-            }
-
-            @Override
-            public void take(Channel channel, HttpRequest request, Backend backend) {
-                replicasEnd = channel;
-                upgrade.take(channel, request, backend);
-            }
-        };
-        Backend backend = new Backend() {
-            @Override
-            public void answer(Call call, Recipient recipient) {
-                throw new AssertionError("a gateway asks over its link");
-            }
-
-            @Override
-            public boolean ready() {
-                return ready;
-            }
-        };
-        var server = new QueryServer(
-                Listening.on(new Endpoint("127.0.0.1", 0)),
-                TestServer.PATIENT,
-                new JsonRpc(),
-                metrics,
-                _ -> backend,
-                List.of(noting),
+                () -> ready,
+                channel -> replicasEnd = channel,
                 replicaLoops);
         link = atGateway(() -> new ReplicaLink(
                 gateway,
