@@ -10,4 +10,4 @@ Found by a model that tested overload. Beside 250 pages of old transactions a se
 Now a client with fewer than eight such calls borrows a place that another hoards. That left 2 of 201 refused. It may also have eight of the archive's reserved turns, where it had one.
 Those turns stay adaptive, since a fixed number was [too few after a zone's loss](../../zone-loss-on-machines.md), and a higher one would hold up sealing on a slow archive.
 
-**Tests.** `HistoryQueueTest.aModestClientWaitsForNoneOfThePlacesThatAnotherHoards`, `ReadScheduleTest.aClientWhoseReadsHoldEveryPlaceKeepsNoOtherWaiting`, `OwnerSearchesTest.aClientWithTooManySearchesUnderWayLeavesRoomForAnother`.
+**Tests.** `SuspensionTest.aHungArchiveFillsOnlyItsOwnPlacesAndAModestClientStillGetsOne`, `ReadScheduleTest.aClientWhoseReadsHoldEveryPlaceKeepsNoOtherWaiting`, `OwnerSearchesTest.aClientWithTooManySearchesUnderWayLeavesRoomForAnother`.

@@ -1,6 +1,6 @@
 # A very slow replica's calls for old history took so long that clients asked twice
 
-Found by a model that read the code. The limit on those calls was never under 32, so at 50 a second each took 640 ms. **Partly open.**
+Found by a model that read the code. The limit on those calls was never under 32, so at 50 a second each took 640 ms. That limit is **replaced** by [suspended queries](../../suspended-queries.md), and its tests went with it. The one that remains, for rounds that a replica meets by itself, has a floor of 16.
 
 **Cause.** The floor is there for machines whose calls are slow at any limit, [which a floor of 8 choked](../../admission.md#calls-for-old-history). One measurement cannot tell the two kinds apart.
 
