@@ -48,8 +48,8 @@ class StoreModelTest {
     void readingRunsThatAreNewerThanTheSnapshotIsCaught() {
         assertCaught(new Edit(
                 "storage.store.ChainSnapshot",
-                "Math.min(finalHeight, sealed.catalog().topHeight())",
-                "sealed.catalog().topHeight()"));
+                "Math.min(finalHeight, QueryReads.sealedHeight(sealed.catalog().topHeight()))",
+                "QueryReads.sealedHeight(sealed.catalog().topHeight())"));
     }
 
     @Example
