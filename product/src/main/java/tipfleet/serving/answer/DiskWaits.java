@@ -28,7 +28,7 @@ public final class DiskWaits {
         this.loop = loop;
     }
 
-    /** @param tries how often it has been tried again already */
+    /** Runs the read later, and the later the more often it has been tried again already. */
     public void retry(int tries, Runnable read) {
         add(new Retry(ticks + 1 + tries / TRIES_PER_STEP, read));
     }
