@@ -71,17 +71,17 @@ final class OpenCall {
     }
 
     /** Does what a run has left to do. */
-    private void proceed(Attempt attempt, boolean ranOnLoop) {
-        switch (attempt) {
-            case Attempt.Answered answered -> {
+    private void proceed(RunResult result, boolean ranOnLoop) {
+        switch (result) {
+            case RunResult.Answered answered -> {
                 try {
                     owner.deliver(call, admitted, recipient, answered, ranOnLoop);
                 } finally {
                     end();
                 }
             }
-            case Attempt.Failed(Refused refused) -> refuse(refused);
-            case Attempt.Stopped stopped -> awaitWhatItLacks(stopped);
+            case RunResult.Failed(Refused refused) -> refuse(refused);
+            case RunResult.Stopped stopped -> awaitWhatItLacks(stopped);
         }
     }
 
@@ -127,17 +127,17 @@ final class OpenCall {
         }
     }
 
-    void awaitWhatItLacks(Attempt.Stopped stopped) {
+    void awaitWhatItLacks(RunResult.Stopped stopped) {
         Round lacked = reads.takeRound();
-        if (stopped == Attempt.Stopped.COSTLY || (lacked != null && rounds == MOST_ROUNDS)) {
+        if (stopped == RunResult.Stopped.COSTLY || (lacked != null && rounds == MOST_ROUNDS)) {
             recipient.turnedCostly();
             runOn(source.costly);
         } else if (lacked != null) {
             // Any pages that the disk is fetching arrive meanwhile.
             await(lacked);
-        } else if (stopped == Attempt.Stopped.LACKING) {
+        } else if (stopped == RunResult.Stopped.LACKING) {
             refuse(source.failed(new IllegalStateException(call.target() + " stopped, and noted no need")));
-        } else if (stopped == Attempt.Stopped.DISK_FETCHING && diskWaits < DiskWaits.MOST_TRIES) {
+        } else if (stopped == RunResult.Stopped.DISK_FETCHING && diskWaits < DiskWaits.MOST_TRIES) {
             if (takePlaces(false, 0)) {
                 source.waits.suspendedForDisk(call);
                 owner.disk.retry(diskWaits++, () -> owner.whenFree(this::resume));
@@ -205,13 +205,13 @@ final class OpenCall {
             return;
         }
         run = new ThreadRun(source, owner.loop, call, recipient, reads, workers, deadlineNanos);
-        if (!run.start(pinned(admitted), attempt -> owner.whenFree(() -> cameBack(attempt)))) {
+        if (!run.start(pinned(admitted), result -> owner.whenFree(() -> cameBack(result)))) {
             run = null;
             refuse(Refusals.OVERLOADED);
         }
     }
 
-    private void cameBack(Attempt attempt) {
+    private void cameBack(RunResult result) {
         run = null;
         if (hung) {
             source.hungReads.decrementAndGet();
@@ -219,7 +219,7 @@ final class OpenCall {
         if (ended) {
             owner.forget(this);
         } else {
-            proceed(attempt, false);
+            proceed(result, false);
         }
     }
 

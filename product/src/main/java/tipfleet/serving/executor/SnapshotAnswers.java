@@ -76,9 +76,9 @@ final class SnapshotAnswers {
         try {
             switch (hasLongBody(call) ? null : runOnLoop(call, admitted, reads)) {
                 case null -> open(call, admitted, recipient, reads).resume();
-                case Attempt.Answered answered -> deliver(call, admitted, recipient, answered, true);
-                case Attempt.Failed failed -> recipient.refused(failed.refused());
-                case Attempt.Stopped stopped ->
+                case RunResult.Answered answered -> deliver(call, admitted, recipient, answered, true);
+                case RunResult.Failed failed -> recipient.refused(failed.refused());
+                case RunResult.Stopped stopped ->
                     open(call, admitted, recipient, reads).awaitWhatItLacks(stopped);
             }
         } finally {
@@ -110,18 +110,18 @@ final class SnapshotAnswers {
     }
 
     /** The answer's body is valid until the next run. */
-    Attempt runOnLoop(Call call, Admitted admitted, QueryReads reads) {
+    RunResult runOnLoop(Call call, Admitted admitted, QueryReads reads) {
         meter.readBytes = 0;
-        Attempt attempt = pageCache.only(
-                () -> meter.measure(() -> reads.suspending(() -> Attempt.of(call, admitted, source, bodies))));
-        if (attempt instanceof Attempt.Answered) {
+        RunResult result = pageCache.only(
+                () -> meter.measure(() -> reads.suspending(() -> RunResult.of(call, admitted, source, bodies))));
+        if (result instanceof RunResult.Answered) {
             source.costlyPace.answeredCheapCall();
         }
-        return attempt;
+        return result;
     }
 
     /** @param borrowed whether the body is the loop's, which the next run reuses */
-    void deliver(Call call, Admitted admitted, Recipient recipient, Attempt.Answered answered, boolean borrowed) {
+    void deliver(Call call, Admitted admitted, Recipient recipient, RunResult.Answered answered, boolean borrowed) {
         // An error that depends on time names no block, and the cache would give it the tip's name (P1).
         if (answered.tip() != null && isWorthCaching(call.route())) {
             cache.offer(admitted, AnswerKey.of((Route.Query<?>) call.route()), answered.answer());

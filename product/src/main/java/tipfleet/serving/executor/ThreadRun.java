@@ -99,10 +99,10 @@ final class ThreadRun extends ReadMeter {
      * @param pin the run closes it, also if it is not queued
      * @param ended is called on the loop
      */
-    boolean start(Admitted pin, Consumer<Attempt> ended) {
+    boolean start(Admitted pin, Consumer<RunResult> ended) {
         boolean queued = workers.offer(call.client(), call.body().length(), () -> {
-            Attempt attempt = runAndClose(pin);
-            Loops.offer(loop, () -> ended.accept(attempt));
+            RunResult result = runAndClose(pin);
+            Loops.offer(loop, () -> ended.accept(result));
         });
         if (!queued) {
             pin.close();
@@ -155,16 +155,16 @@ final class ThreadRun extends ReadMeter {
         historyWait.movedOn();
     }
 
-    private Attempt runAndClose(Admitted pin) {
+    private RunResult runAndClose(Admitted pin) {
         try (pin) {
             return run(pin);
         } catch (OutOfMemoryError | StackOverflowError e) {
             // The loop must hear that the run has ended, or it would take the disk for hung.
-            return new Attempt.Failed(source.metrics.failed(e));
+            return new RunResult.Failed(source.metrics.failed(e));
         }
     }
 
-    private Attempt run(Admitted pin) {
+    private RunResult run(Admitted pin) {
         if (!costly) {
             source.importsFirst.pay();
         }
@@ -172,11 +172,11 @@ final class ThreadRun extends ReadMeter {
         try {
             charged((long) RPC_BODY_WEIGHT * call.body().length());
         } catch (CostlyCallException _) {
-            return Attempt.Stopped.COSTLY;
+            return RunResult.Stopped.COSTLY;
         } catch (RefusalException e) {
-            return new Attempt.Failed(e.refused);
+            return new RunResult.Failed(e.refused);
         }
-        Supplier<Attempt> query = () -> measure(() -> Attempt.of(call, pin, source, new Bodies()));
+        Supplier<RunResult> query = () -> measure(() -> RunResult.of(call, pin, source, new Bodies()));
         return costly ? reads.waiting(this::await, query) : reads.suspending(query);
     }
 

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,7 +22,7 @@ public final class Round {
 
     private final List<Need> needs = new ArrayList<>(2);
     private final Set<Need> noted = new HashSet<>();
-    private final List<CompletableFuture<?>> work = new ArrayList<>(0);
+    private final Set<CompletableFuture<?>> work = Collections.newSetFromMap(new IdentityHashMap<>(0));
     private @Nullable NeedSource own;
     private boolean onlyOwn;
     private long rangeBytes;
@@ -114,9 +115,7 @@ public final class Round {
     }
 
     void add(CompletableFuture<?> other) {
-        if (!work.contains(other)) {
-            work.add(other);
-        }
+        work.add(other);
     }
 
     boolean searches(Index kind) {

@@ -100,7 +100,8 @@ final class ArchivedBlockBytes {
                 if (afterDamage && each.need() == null) {
                     // It may come from the same damaged copy.
                     continue;
-                } else if (each.position() <= from && from < each.end() && (span == null || each.end() > span.end())) {
+                }
+                if (each.position() <= from && from < each.end() && (span == null || each.end() > span.end())) {
                     span = each;
                 } else if (each.end() == from) {
                     ahead = Math.max(ahead, READ_AHEAD_GROWTH * each.bytes().length());

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /** A query's result, and the needs of each round that it took when it was run as on an event loop. */
 public record Suspensions<T>(T result, List<List<Need>> rounds) {
-    /** @param link null for the replica's own source */
+    /** Runs the query to its end, with the replica's own source if the link is null. */
     public static <T> Suspensions<T> run(NeedSource link, Supplier<T> query) {
         QueryReads reads = new QueryReads();
         List<List<Need>> rounds = new ArrayList<>();

@@ -24,14 +24,14 @@ import tipfleet.storage.store.NotIndexedException;
 import tipfleet.storage.store.Snapshot;
 
 /** What one run of a call on its snapshot comes to. A run has no effects, so it may stop at any read, and be repeated. */
-sealed interface Attempt {
-    /** @param tip null if the answer names no block */
-    record Answered(@Nullable TipName tip, Answer answer) implements Attempt {}
+sealed interface RunResult {
+    /** An answer, whose tip is null if it names no block. */
+    record Answered(@Nullable TipName tip, Answer answer) implements RunResult {}
 
-    record Failed(Refused refused) implements Attempt {}
+    record Failed(Refused refused) implements RunResult {}
 
     /** Why the last read stopped. Other reads of the same run may have noted needs too. */
-    enum Stopped implements Attempt {
+    enum Stopped implements RunResult {
         /** It has noted a need. */
         LACKING,
         /** The disk is fetching a page. */
@@ -45,25 +45,25 @@ sealed interface Attempt {
      * Runs the call. Call it inside the scopes of its meter and reads, since each of those would catch and throw a stop again. The answer's
      * body may belong to {@code bodies}.
      */
-    static Attempt of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
-        Attempt attempt;
+    static RunResult of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
+        RunResult result;
         try {
-            attempt = inTime(call, at, source, bodies);
+            result = inTime(call, at, source, bodies);
         } catch (NotCoveredException _) {
-            attempt = Stopped.LACKING;
+            result = Stopped.LACKING;
         } catch (ColdReadException e) {
-            attempt = e.isFetching() ? Stopped.DISK_FETCHING : Stopped.DISK_BLOCKING;
+            result = e.isFetching() ? Stopped.DISK_FETCHING : Stopped.DISK_BLOCKING;
         } catch (CostlyCallException _) {
-            attempt = Stopped.COSTLY;
+            result = Stopped.COSTLY;
         } catch (RuntimeException e) {
             Refused closedFor = source.gate.closedFor();
             return new Failed(closedFor != null ? closedFor : source.failed(e));
         }
         Refused closedFor = source.gate.closedFor();
-        return closedFor != null ? new Failed(closedFor) : attempt;
+        return closedFor != null ? new Failed(closedFor) : result;
     }
 
-    private static Attempt inTime(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
+    private static RunResult inTime(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
         try {
             return run(call, at, source, bodies);
         } catch (NotIndexedException _) {
