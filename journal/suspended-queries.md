@@ -65,8 +65,6 @@ On 45 real replicas with 50 million accounts, balances added 0.03, since no disk
 
 The table of headers was measured only in the prototype, where it took 262 µs to 239. It fills as queries look headers up. The prototype's thread that filled it was left out.
 
-YOUNG
-
 ## Wrong guesses
 
 - **That a count of suspended calls could replace the adaptive limit.** It does where gateways meet the needs. A replica that meets its own does most of that work after the call has left its link's window. A surge then had 219 timely
