@@ -35,7 +35,11 @@ public final class ImportsFirst implements AutoCloseable {
     /** A thread's processor time when it last paid, and the spell of lacking in which it did. */
     private record Paid(long spell, long processorNanos) {}
 
-    private final ThreadLocal<@Nullable Paid> paid = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable Paid> PAID = new ThreadLocal<>();
+
+    /** Numbers the spells of all replicas, since a loop may go from one to the next. */
+    private static final AtomicLong SPELLS = new AtomicLong();
+
     private final DoubleSupplier cores;
     private final BooleanSupplier busy;
     private final LongSupplier clock;
@@ -45,7 +49,7 @@ public final class ImportsFirst implements AutoCloseable {
     private volatile long overloadedUntilNanos;
     private volatile boolean direct = true;
 
-    /** Counts the changes of what is lacking. Each ends the loops' timers, and their debts. */
+    /** Changes with what is lacking, which ends the loops' timers and their debts. */
     private volatile long spell;
 
     private boolean closed;
@@ -78,7 +82,8 @@ public final class ImportsFirst implements AutoCloseable {
         limits = before.after(lacks, nowNanos);
         if (!lacks.equals(before.lacks())
                 || limits.backlog().steps() != before.backlog().steps()) {
-            long begun = ++spell;
+            long begun = SPELLS.incrementAndGet();
+            spell = begun;
             paidUntilNanos.set(nowNanos);
             loops.forEach(loop -> payLater(loop, begun, 0));
         }
@@ -106,9 +111,9 @@ public final class ImportsFirst implements AutoCloseable {
         }
         long nowNanos = clock.getAsLong();
         double share = limits.at(nowNanos, asked(nowNanos), busy);
-        Paid before = paid.get();
+        Paid before = PAID.get();
         Paid now = share < 1 ? new Paid(spell, THREADS.getCurrentThreadCpuTime()) : null;
-        paid.set(now);
+        PAID.set(now);
         return before != null
                 && now != null
                 && before.spell() == now.spell()
