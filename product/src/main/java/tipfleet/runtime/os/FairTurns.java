@@ -89,6 +89,16 @@ public final class FairTurns {
         }
     }
 
+    /** About how much work would start before more of that client's, since the clients that wait take turns. */
+    public synchronized long ahead(InetAddress client) {
+        SequencedSet<Runnable> queue = waiting.get(client);
+        return queue == null ? 0 : (long) queue.size() * waiting.size();
+    }
+
+    public synchronized boolean anyWaits() {
+        return !waiting.isEmpty();
+    }
+
     /** False if it has started. */
     public synchronized boolean withdraw(InetAddress client, Runnable start) {
         SequencedSet<Runnable> queue = waiting.get(client);

@@ -33,14 +33,13 @@ import tipfleet.storage.search.Need;
 import tipfleet.storage.search.Supply;
 
 /**
- * Meets the needs of a gateway's calls, through its links to owners and history hosts, and from the archive. The work is done on the loop that
- * reads the archive, so the hub only passes bytes on. Any thread may use it.
+ * Meets the needs of a gateway's calls, through its links to owners and history hosts, and from the archive. The work is done on the loops that
+ * read the archive, so the hub only passes bytes on. Any thread may use it.
  */
 final class GatewayNeeds implements Meeter {
     /** The directories of a base of 50 million accounts take 1.2 GB. */
     private static final long LARGEST_CACHE_BYTES = 2L << 30;
 
-    private final EventLoop loop = Transport.archiveLoop();
     private final OwnerSearches searches;
     private final Supplier<Owners> owners;
     private final NeedMeeter meeter;
@@ -81,10 +80,11 @@ final class GatewayNeeds implements Meeter {
     @Override
     public CompletableFuture<byte[]> meet(byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
+        EventLoop loop = Transport.archiveLoop();
         loop.execute(() -> {
             try {
                 List<Need> needs = NeedFrames.readNeeds(Unpooled.wrappedBuffer(encoded));
-                var round = meeter.meet(needs, new KeepersFor(replicaId, false), client, deadlineNanos);
+                var round = meeter.meet(needs, new KeepersFor(replicaId, false, loop), client, deadlineNanos);
                 var _ = result.whenComplete((_, _) -> round.cancel(false));
                 var _ = round.thenAccept(supplies -> result.complete(finish(needs, supplies)));
             } catch (RuntimeException malformed) {
@@ -126,8 +126,10 @@ final class GatewayNeeds implements Meeter {
     private final class KeepersFor implements Keepers {
         private final String asker;
         private final boolean withAsker;
+        private final EventLoop loop;
 
-        KeepersFor(String asker, boolean withAsker) {
+        KeepersFor(String asker, boolean withAsker, EventLoop loop) {
+            this.loop = loop;
             this.asker = asker;
             this.withAsker = withAsker;
         }
@@ -150,7 +152,7 @@ final class GatewayNeeds implements Meeter {
 
         @Override
         public Keepers withAsker() {
-            return new KeepersFor(asker, true);
+            return new KeepersFor(asker, true, loop);
         }
 
         @Override

@@ -6,7 +6,9 @@ package tipfleet.storage.archive;
  *
  * <p>It is the lower of two numbers. One is what the archive has lately answered in {@link #QUEUE_SECONDS}, which stays ahead of any load
  * that it answers faster than that. The other works as TCP's window does: it falls with each throttled request, and rises with each answer.
- * It is pure, and one thread may use it.
+ *
+ * <p>A store that is full only gets slower with more reads, and calls that are slow are sent again. So while reads overflow the limit, the
+ * first number allows only one and a half times the time that the store took when it was calm. It is pure, and one thread may use it.
  */
 final class ReadLimit {
     private static final double QUEUE_SECONDS = 0.3;
@@ -26,7 +28,18 @@ final class ReadLimit {
     /** Once nothing has been throttled for so long, the window also doubles each second, so that it reopens without load too. */
     private static final long QUIET_NANOS = 1_000_000_000;
 
+    private static final double FULL_TIMES_CALM = 1.5;
+
+    /** The time of a read is averaged over so many. */
+    private static final int AVERAGED = 64;
+
+    /** The calm time follows a rise this slowly, so that the start of an overload hardly moves it. */
+    private static final double RISING_SECONDS = 60;
+
     private double answeredPerSecond;
+    private double readSeconds;
+    private double calmSeconds = QUEUE_SECONDS;
+    private boolean full;
     private double window = MOST;
     private long agedNanos;
     private long quietFromNanos;
@@ -35,16 +48,38 @@ final class ReadLimit {
         return (int) Math.min(window, placesForItsSpeed());
     }
 
+    /** About how many reads end in that time. */
+    double answersIn(long nanos) {
+        return answeredPerSecond * nanos / 1e9;
+    }
+
+    /** Whether reads take over twice as long as when the store was calm. */
+    boolean hasSlowed() {
+        return readSeconds > 2 * calmSeconds;
+    }
+
+    /** Says whether more reads come than the store answers. */
+    void setFull(boolean overflowing) {
+        full = overflowing;
+    }
+
     /** Brings it up to that time. The rate of answers decays with a time constant of one second. */
     void age(long nowNanos) {
         answeredPerSecond *= Math.exp((agedNanos - nowNanos) / 1e9);
+        // A store that is slow with the fewest reads is slow for reasons of its own.
+        boolean follows = readSeconds < calmSeconds || placesForItsSpeed() == LEAST;
+        if (readSeconds > 0 && (follows || !full)) {
+            double kept = Math.exp((agedNanos - nowNanos) / 1e9 / (follows ? 1 : RISING_SECONDS));
+            calmSeconds = readSeconds + (calmSeconds - readSeconds) * kept;
+        }
         if (window < MOST && nowNanos > quietFromNanos) {
             window = Math.min(MOST, window * Math.pow(2, (nowNanos - Math.max(agedNanos, quietFromNanos)) / 1e9));
         }
         agedNanos = nowNanos;
     }
 
-    void answered() {
+    void answered(long tookNanos) {
+        readSeconds += (Math.min(tookNanos / 1e9, 2 * QUEUE_SECONDS) - readSeconds) / (readSeconds == 0 ? 1 : AVERAGED);
         answeredPerSecond++;
         window = Math.min(MOST, window + GAIN_BY_AN_ANSWER + GAIN_BY_A_WINDOW / window);
     }
@@ -55,6 +90,7 @@ final class ReadLimit {
     }
 
     private double placesForItsSpeed() {
-        return Math.clamp(answeredPerSecond * QUEUE_SECONDS, LEAST, MOST);
+        double seconds = full ? Math.min(QUEUE_SECONDS, FULL_TIMES_CALM * calmSeconds) : QUEUE_SECONDS;
+        return Math.clamp(answeredPerSecond * seconds, LEAST, MOST);
     }
 }

@@ -23,6 +23,9 @@ import tipfleet.runtime.os.FairTurns;
  *
  * <p>A call needs all of its reads, so an overloaded store must get whole calls. Reads with one deadline count as one call. A client's oldest
  * call goes first, and a call that has had no turn in half of its time is refused before it has cost anything.
+ *
+ * <p>Once reads have waited without a break for half a second, and take twice as long as usual, the store is full. A new call is then refused at once unless its turn would
+ * come soon, and no read is hedged. The calls that get in so end before their clients send them again, which would keep the store full.
  */
 final class ReadSchedule {
     /** One look-up reads several runs side by side. */
@@ -36,6 +39,15 @@ final class ReadSchedule {
 
     /** The budget also earns as from an answer in each such time, so that a process with few reads gets it back after an outage. */
     private static final long EARNING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The limit needs less than this to open for a sudden load. */
+    private static final long FULL_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A store counts as full for this long after a call was turned away, even if the queue empties for a moment. */
+    private static final long FULL_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** With three reads of 40 ms, a call that waits so long still ends before a client repeats it, at 250 ms. */
+    private static final long LONGEST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** One request to the store. Its outcome goes to {@link #ended}, or nowhere once the read's deadline has passed. */
     record Attempt(Read read, long sentNanos) {}
@@ -93,7 +105,13 @@ final class ReadSchedule {
     /** The deadlines of calls that have had a read sent. */
     private final NavigableSet<Long> begun = new TreeSet<>();
 
+    /** Those of calls that have been let in. */
+    private final NavigableSet<Long> admitted = new TreeSet<>();
+
     private long asked;
+    private long unqueuedNanos;
+    private long fullUntilNanos = Long.MIN_VALUE;
+    private boolean full;
     private long earnedNanos;
 
     /** @param store its name, for messages */
@@ -110,6 +128,10 @@ final class ReadSchedule {
         Read read = new Read(range, result, deadlineNanos, nowNanos);
         if (deadlineNanos <= nowNanos) {
             timeOut(read);
+            return;
+        }
+        if (!admits(read, nowNanos)) {
+            refuse(read);
             return;
         }
         turns.take(range.client(), read);
@@ -131,7 +153,7 @@ final class ReadSchedule {
         }
         switch (outcome) {
             case ReadOutcome.Answered(Optional<byte[]> bytes) -> {
-                limit.answered();
+                limit.answered((nowNanos - attempt.sentNanos()) / delays(read));
                 budget.earn(1);
                 hedgeDelay.answeredAfter((nowNanos - attempt.sentNanos()) / delays(read));
                 release(read);
@@ -166,7 +188,7 @@ final class ReadSchedule {
                 timeOut(read);
             } else if (read.state == State.PAUSED) {
                 sendUnlessDone(read, nowNanos);
-            } else if (!read.result.isDone() && pay(false)) {
+            } else if (!read.result.isDone() && !full && pay(false)) {
                 send(read, nowNanos);
             } else {
                 setDue(read, read.deadlineNanos);
@@ -175,8 +197,30 @@ final class ReadSchedule {
         }
     }
 
+    private boolean admits(Read read, long nowNanos) {
+        if (full
+                && !admitted.contains(read.deadlineNanos)
+                && turns.ahead(read.range.client()) > Math.max(FEW, limit.answersIn(LONGEST_QUEUE_NANOS))) {
+            fullUntilNanos = nowNanos + FULL_FOR_NANOS;
+            return false;
+        }
+        note(admitted, read, nowNanos);
+        return true;
+    }
+
+    private static void note(NavigableSet<Long> calls, Read read, long nowNanos) {
+        calls.add(read.deadlineNanos);
+        while (calls.first() < nowNanos) {
+            calls.removeFirst();
+        }
+    }
+
     private void age(long nowNanos) {
         limit.age(nowNanos);
+        unqueuedNanos = turns.anyWaits() ? unqueuedNanos : nowNanos;
+        full = (nowNanos - unqueuedNanos > FULL_AFTER_NANOS && (full || limit.hasSlowed()))
+                || nowNanos < fullUntilNanos;
+        limit.setFull(full);
         long periods = (nowNanos - earnedNanos) / EARNING_NANOS;
         earnedNanos += periods * EARNING_NANOS;
         budget.earn((int) Math.min(periods, Short.MAX_VALUE));
@@ -240,10 +284,7 @@ final class ReadSchedule {
     }
 
     private void send(Read read, long nowNanos) {
-        begun.add(read.deadlineNanos);
-        while (begun.first() < nowNanos) {
-            begun.removeFirst();
-        }
+        note(begun, read, nowNanos);
         read.state = State.SENT;
         read.attempts++;
         read.underWay++;

@@ -90,7 +90,7 @@ public final class NeedMeeter {
     /** Starts a round, as {@link NeedSource#meet} does. The result never fails. */
     public CompletableFuture<List<Supply>> meet(
             List<Need> needs, Keepers keepers, InetAddress client, long deadlineNanos) {
-        OpenRound round = new OpenRound(keepers, client, deadlineNanos, memory, readMemory);
+        OpenRound round = new OpenRound(needs.size(), keepers, client, deadlineNanos, memory, readMemory);
         if (!round.tryHold((long) needs.size() * NEED_BYTES)) {
             return CompletableFuture.completedFuture(Collections.nCopies(needs.size(), Failure.UNAVAILABLE));
         }

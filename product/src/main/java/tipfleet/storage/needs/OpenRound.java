@@ -1,6 +1,7 @@
 package tipfleet.storage.needs;
 
 import java.net.InetAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,12 +33,20 @@ final class OpenRound {
 
     final Keepers keepers;
 
+    private final int needs;
     private final InetAddress client;
     private final long deadlineNanos;
     private final FairBudget.Holding memory;
     private final FairBudget.Holding readMemory;
 
-    OpenRound(Keepers keepers, InetAddress client, long deadlineNanos, FairBudget memory, FairBudget readMemory) {
+    OpenRound(
+            int needs,
+            Keepers keepers,
+            InetAddress client,
+            long deadlineNanos,
+            FairBudget memory,
+            FairBudget readMemory) {
+        this.needs = needs;
         this.keepers = keepers;
         this.client = client;
         this.deadlineNanos = deadlineNanos;
@@ -86,10 +95,12 @@ final class OpenRound {
                 archive.read(new RangeRead(key, position, length, client, deadlineNanos));
         var _ = result.whenComplete((_, _) -> read.cancel(false));
         return read.handle((found, failure) -> {
+            if (Parallel.causeOf(failure) instanceof ArchiveBusyException) {
+                // The call cannot be answered now, so its other reads would be wasted.
+                result.complete(Collections.nCopies(needs, Failure.UNAVAILABLE));
+            }
             if (failure != null) {
-                boolean prompt = System.nanoTime() - startNanos < (deadlineNanos - startNanos) / 2
-                        && !result.isDone()
-                        && !(Parallel.causeOf(failure) instanceof ArchiveBusyException);
+                boolean prompt = System.nanoTime() - startNanos < (deadlineNanos - startNanos) / 2 && !result.isDone();
                 throw new Unmet(prompt ? onError : Failure.UNAVAILABLE);
             }
             return found.orElseThrow(() -> new Unmet(Failure.MISSING));

@@ -71,6 +71,38 @@ class ReadScheduleTest {
         assertThat(leader.longestChoreNanos).isLessThan(2 * SECOND);
     }
 
+    /** The usual load is 70% of what the store serves. */
+    @ParameterizedTest
+    @CsvSource({"2,2000,2,1", "1,1000,3,2"})
+    void aStoreThatOnlyGetsSlowerStaysUsefulUnderWalletsThatRepeatAndIsCalmSoonAfterTheSurge(
+            int processes, int capacity, int times, int seed) {
+        SimulatedBucket store = new SimulatedBucket(seed);
+        store.servedPerSecond = capacity;
+        store.spread = 0.3;
+        var wallets = store.new Wallets(store.nodes(processes), WALLET, 0.7 * capacity / 2);
+        store.runFor(5 * SECOND);
+
+        wallets.perSecond *= times;
+        store.runFor(5 * SECOND);
+        wallets.answeredNanos.clear();
+        store.runFor(10 * SECOND);
+        double useful = 2.0 * wallets.answeredNanos.size() / 10 / capacity;
+
+        wallets.perSecond /= times;
+        store.runFor(15 * SECOND);
+        wallets.answeredNanos.clear();
+        wallets.failed = 0;
+        store.runFor(3 * SECOND);
+        long slow = wallets.answeredNanos.stream()
+                .filter(nanos -> nanos > 250 * MILLI)
+                .count();
+        System.out.printf(
+                "SIM slower %d %d: useful %.2f; later failed %d slow %d of %d%n",
+                capacity, times, useful, wallets.failed, slow, wallets.answeredNanos.size());
+        assertThat(useful).isGreaterThan(0.85);
+        assertThat(wallets.failed + slow).isZero();
+    }
+
     @Test
     void strayErrorsAndStallsFailNoPageOfAThousandAndCostFewRequests() {
         bucket.stalls = 0.001;

@@ -29,6 +29,10 @@ final class SimulatedBucket {
     long medianNanos = 25 * MILLI;
     double spread = REAL_SPREAD;
     double mostPerSecond = Double.MAX_VALUE;
+
+    /** Beyond this rate it throttles nothing, and only gets slower. */
+    double servedPerSecond = Double.MAX_VALUE;
+
     double strayThrottles;
     double strayErrors;
 
@@ -47,6 +51,7 @@ final class SimulatedBucket {
     private long planned;
     private double allowance = Double.MAX_VALUE;
     private long filledNanos;
+    private long busyUntilNanos;
 
     SimulatedBucket(long seed) {
         random = new SplittableRandom(seed);
@@ -102,6 +107,58 @@ final class SimulatedBucket {
                     failed++;
                 }
             });
+        }
+    }
+
+    /** Wallets that send a call again elsewhere, after each 250 ms with no answer and after each refusal, for 5 s. It makes two reads in turn. */
+    final class Wallets {
+        double perSecond;
+        long failed;
+        final List<Long> answeredNanos = new ArrayList<>();
+        private final List<Node> nodes;
+        private final InetAddress address;
+
+        Wallets(List<Node> nodes, InetAddress address, double perSecond) {
+            this.nodes = nodes;
+            this.address = address;
+            this.perSecond = perSecond;
+            arrive();
+        }
+
+        private void arrive() {
+            after((long) (random.nextExponential() / perSecond * SECOND), () -> {
+                long beganNanos = now;
+                CompletableFuture<Boolean> request = new CompletableFuture<>();
+                var _ = request.thenAccept(answered -> {
+                    failed += answered ? 0 : 1;
+                    if (answered) {
+                        answeredNanos.add(now - beganNanos);
+                    }
+                });
+                after(5 * SECOND, () -> request.complete(false));
+                send(request);
+                arrive();
+            });
+        }
+
+        private void send(CompletableFuture<Boolean> request) {
+            if (request.isDone()) {
+                return;
+            }
+            Node node = nodes.get(random.nextInt(nodes.size()));
+            long deadline = now + node.patienceNanos;
+            CompletableFuture<Boolean> again = new CompletableFuture<>();
+            var _ = again.thenRun(() -> send(request));
+            after(250 * MILLI, () -> again.complete(true));
+            var _ = node.read(address, deadline)
+                    .thenCompose(_ -> node.read(address, deadline))
+                    .whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            request.complete(true);
+                        } else {
+                            after(100 * MILLI, () -> again.complete(true));
+                        }
+                    });
         }
     }
 
@@ -213,7 +270,8 @@ final class SimulatedBucket {
         long wait = random.nextDouble() < stalls
                 ? 5 * SECOND
                 : (long) (medianNanos * Math.exp(spread * random.nextGaussian()));
-        after(refused ? wait / 2 : wait, () -> {
+        busyUntilNanos = Math.max(now, busyUntilNanos) + (long) (SECOND / servedPerSecond);
+        after(refused ? wait / 2 : busyUntilNanos - now + wait, () -> {
             underWay--;
             ended.accept(outcome);
         });
