@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -121,16 +122,9 @@ class ChaosIT {
     }
 
     private Launcher.Result play(Path script, String... options) throws Exception {
-        ProcessBuilder command = Launcher.command(
-                "chaos",
-                "--dir",
-                directory.resolve("run"),
-                "--script",
-                script,
-                "--replicas=3",
-                "--rate=300",
-                "--exports=2");
-        command.command().addAll(List.of(options));
-        return Launcher.run(command);
+        List<Object> words = new ArrayList<>(List.of("chaos", "--dir", directory.resolve("run"), "--script", script));
+        words.addAll(List.of("--replicas=3", "--rate=300", "--exports=2"));
+        words.addAll(List.of(options));
+        return Launcher.run(words.toArray());
     }
 }
