@@ -18,7 +18,7 @@ Probes and gaps between hedges went too. All attempts share one delay, so a plai
 ## What the simulation showed
 
 `SimulatedOverloadTest` runs the product's forwarders, shares, windows, slots and link clocks. Its replicas are one core each, with 0.35 ms for a frame, 0.65 ms for a mean call, and imports that take a quarter.
-Clients ask again after 250 ms, twice at most. Capacity leaves out the frames, so it is an upper bound. *Timely* answers came within 300 ms of their own attempt, and were still needed. Each figure is one seed.
+Clients ask again after 250 ms, twice at most. Capacity leaves out the frames, so it is an upper bound. *Timely* answers came within 300 ms of their own attempt, and were still needed. Each figure is one seed, and the rows are of several stages of the code.
 
 | Rule | Without it | With it |
 | --- | --- | --- |
@@ -28,8 +28,9 @@ Clients ask again after 250 ms, twice at most. Capacity leaves out the frames, s
 | The same with 90 | 0.40, likewise | 0.83 |
 | Another replica takes a slow owner's calls. One in ten has half its speed | p99 458 ms, and failures | 99 ms; 75 with none slow |
 | The same at 0.3 of the speed | 578 ms, and failures | 111 ms |
-| A replica that refuses everything is passed over for 1 s, and not 100 ms. A whole zone refuses | p99 653 ms, and failures | 124 ms |
-| A replica's overflow may leave its cell in its first minute. A zone returns at 0.4 of its speed | p99 743 ms, and failures | 267 ms |
+| A replica that refuses everything is passed over for 1 s, and not 100 ms. A whole zone refuses | 11% retried, which is over the budget | 7% |
+| A replica's overflow may leave its cell in its first minute. A zone returns at 0.4 of its speed | over 1% failed | none; p99 279 ms |
+| Waiting calls move to replicas that get room. A burst meets a replica that has nearly stopped | 47 of 1,387 refused | none |
 | The hedges' delay stretches. Each replica stalls for 30 ms four times a second | 8.6% hedged; p99 169 ms | 0.1%; 114 ms |
 
 With six gateways for a cell the timely answers were 0.88 of capacity: about 0.57 in the first 2 s, while queues still serve the oldest first, and 0.95 after that. The longest wait for a refusal was 1.01 s.
@@ -39,9 +40,9 @@ Slices cost something in calm, since owners outside them are replaced by the arc
 
 **Wrong guesses.**
 
-- That the stretch was a second budget which could go. The last row says no. In that run, no hedges at all gave the same p99 as the stretch did, since most slow calls there also wait for the archive.
+- That the stretch was a second budget which could go. The row for it says no. In that run, no hedges at all gave the same p99 as the stretch did, since most slow calls there also wait for the archive.
 - That hedging only to a replica with room would end hedging under load. The median follows load slowly, and each gateway has 2,000 hedges saved. Also asking that the target be quicker than the call's age changed little.
-- That an owner's lead matters. 8 ms gave the same results as 20. Moving waiting calls to replicas that get room changed no p99 either; it is kept for the call that would expire beside an idle replica.
+- That an owner's lead matters. 8 ms gave the same results as 20.
 
 ## What real machines showed, and the simulation did not
 
