@@ -59,8 +59,7 @@ class LinkTest {
         for (int round = 0; round < 2; round++) {
             CompletableFuture<List<Supply>> supplies = suspend(call);
             Meeting meeting = pair.meetings.take();
-            assertThat(NeedFrames.readNeeds(Unpooled.wrappedBuffer(meeting.needs())))
-                    .isEqualTo(NEEDS);
+            assertThat(NeedFrames.readNeeds(meeting.needs())).isEqualTo(NEEDS);
             eventually().until(() -> pair.atGateway(pair.link::unsettled) == 0);
             List<Supply> met = content(bytes + round);
             meeting.supplies().complete(encode(met));

@@ -2,6 +2,8 @@ package tipfleet.serving.link;
 
 import static tipfleet.serving.http.TestServer.eventually;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -31,7 +33,7 @@ import tipfleet.storage.search.Findings;
 final class LinkedPair implements AutoCloseable, Meeter {
     static final InetAddress CLIENT = InetAddress.getLoopbackAddress();
 
-    record Meeting(byte[] needs, CompletableFuture<byte[]> supplies) {}
+    record Meeting(ByteBuf needs, CompletableFuture<byte[]> supplies) {}
 
     /** A call as its gateway sees it. The outcome is an {@link Answer} or a {@link Refused}. */
     static final class Sent implements CallLink.Caller {
@@ -108,7 +110,7 @@ final class LinkedPair implements AutoCloseable, Meeter {
 
     @Override
     public CompletableFuture<byte[]> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
-        var meeting = new Meeting(needs, new CompletableFuture<>());
+        var meeting = new Meeting(Unpooled.wrappedBuffer(needs), new CompletableFuture<>());
         meetings.add(meeting);
         return meeting.supplies();
     }
