@@ -65,6 +65,9 @@ On 45 real replicas with 50 million accounts, balances added 0.03, since no disk
 
 The table of headers was measured only in the prototype, where it took 262 µs to 239. It fills as queries look headers up. The prototype's thread that filled it was left out.
 
+Over a young ledger nothing changed beyond the noise. One replica on its own core was asked directly, at 12,000 requests/s with 1 MB blocks every 0.5 s, beside a test suite. In three alternating runs,
+its query threads took 44, 38 and 38 µs a call with 0.8.0, and 39, 34 and 43 now.
+
 ## Wrong guesses
 
 - **That a count of suspended calls could replace the adaptive limit.** It does where gateways meet the needs. A replica that meets its own does most of that work after the call has left its link's window. A surge then had 219 timely
