@@ -32,6 +32,7 @@ public final class FairTurns {
     private final Map<InetAddress, SequencedSet<Runnable>> waiting = new LinkedHashMap<>();
 
     private int total;
+    private int queued;
 
     public FairTurns(int places) {
         this(() -> places, 1, LinkedHashSet::new);
@@ -59,6 +60,7 @@ public final class FairTurns {
             start(client, start);
         } else {
             waiting.computeIfAbsent(client, _ -> queues.get()).add(start);
+            queued++;
         }
     }
 
@@ -82,6 +84,7 @@ public final class FairTurns {
         held.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
         for (InetAddress next = nextInTurn(); next != null; next = nextInTurn()) {
             SequencedSet<Runnable> queue = Objects.requireNonNull(waiting.remove(next));
+            queued--;
             start(next, queue.removeFirst());
             if (!queue.isEmpty()) {
                 waiting.put(next, queue);
@@ -95,8 +98,9 @@ public final class FairTurns {
         return queue == null ? 0 : (long) queue.size() * waiting.size();
     }
 
-    public synchronized boolean anyWaits() {
-        return !waiting.isEmpty();
+    /** How much work waits, of all clients. */
+    public synchronized int queued() {
+        return queued;
     }
 
     /** False if it has started. */
@@ -104,6 +108,7 @@ public final class FairTurns {
         SequencedSet<Runnable> queue = waiting.get(client);
         boolean waited = queue != null && queue.remove(start);
         waiting.computeIfPresent(client, (_, left) -> left.isEmpty() ? null : left);
+        queued -= waited ? 1 : 0;
         return waited;
     }
 

@@ -33,11 +33,15 @@ final class ReadLimit {
     /** The time of a read is averaged over so many. */
     private static final int AVERAGED = 64;
 
+    /** The share of throttled requests is averaged over so many. */
+    private static final int SHARE_AVERAGED = 512;
+
     /** The calm time follows a rise this slowly, so that the start of an overload hardly moves it. */
     private static final double RISING_SECONDS = 60;
 
     private double answeredPerSecond;
     private double readSeconds;
+    private double throttledShare;
     private double calmSeconds = QUEUE_SECONDS;
     private boolean full;
     private double window = MOST;
@@ -53,9 +57,9 @@ final class ReadLimit {
         return answeredPerSecond * nanos / 1e9;
     }
 
-    /** Whether reads take over twice as long as when the store was calm. */
-    boolean hasSlowed() {
-        return readSeconds > 2 * calmSeconds;
+    /** Whether more than stray requests are throttled, or reads take over twice as long as when the store was calm. */
+    boolean isStrained() {
+        return throttledShare > GAIN_BY_AN_ANSWER / 2 || readSeconds > 2 * calmSeconds;
     }
 
     /** Says whether more reads come than the store answers. */
@@ -81,16 +85,21 @@ final class ReadLimit {
     void answered(long tookNanos) {
         readSeconds += (Math.min(tookNanos / 1e9, 2 * QUEUE_SECONDS) - readSeconds) / (readSeconds == 0 ? 1 : AVERAGED);
         answeredPerSecond++;
+        throttledShare -= throttledShare / SHARE_AVERAGED;
         window = Math.min(MOST, window + GAIN_BY_AN_ANSWER + GAIN_BY_A_WINDOW / window);
     }
 
     void throttled() {
-        window = Math.max(1, Math.min(window, placesForItsSpeed()) - 1);
+        throttledShare += (1 - throttledShare) / SHARE_AVERAGED;
+        window = Math.max(1, Math.min(window, placesFor(QUEUE_SECONDS)) - 1);
         quietFromNanos = agedNanos + QUIET_NANOS;
     }
 
     private double placesForItsSpeed() {
-        double seconds = full ? Math.min(QUEUE_SECONDS, FULL_TIMES_CALM * calmSeconds) : QUEUE_SECONDS;
+        return placesFor(full ? Math.min(QUEUE_SECONDS, FULL_TIMES_CALM * calmSeconds) : QUEUE_SECONDS);
+    }
+
+    private double placesFor(double seconds) {
         return Math.clamp(answeredPerSecond * seconds, LEAST, MOST);
     }
 }

@@ -24,7 +24,7 @@ import tipfleet.runtime.os.FairTurns;
  * <p>A call needs all of its reads, so an overloaded store must get whole calls. Reads with one deadline count as one call. A client's oldest
  * call goes first, and a call that has had no turn in half of its time is refused before it has cost anything.
  *
- * <p>Once reads have waited without a break for half a second, and take twice as long as usual, the store is full. A new call is then refused at once unless its turn would
+ * <p>Once the queue has been long for half a second, and reads are throttled or take twice as long as usual, the store is full. A new call is then refused at once unless its turn would
  * come soon, and no read is hedged. The calls that get in so end before their clients send them again, which would keep the store full.
  */
 final class ReadSchedule {
@@ -40,6 +40,12 @@ final class ReadSchedule {
     /** The budget also earns as from an answer in each such time, so that a process with few reads gets it back after an outage. */
     private static final long EARNING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Two pages that meet make a queue of so many reads, so no shorter one counts as long. */
+    private static final int BURST = 64;
+
+    /** A shorter queue makes no client repeat its call. */
+    private static final long LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** The limit needs less than this to open for a sudden load. */
     private static final long FULL_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -47,7 +53,7 @@ final class ReadSchedule {
     private static final long FULL_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** With three reads of 40 ms, a call that waits so long still ends before a client repeats it, at 250 ms. */
-    private static final long LONGEST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long ADMITTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** One request to the store. Its outcome goes to {@link #ended}, or nowhere once the read's deadline has passed. */
     record Attempt(Read read, long sentNanos) {}
@@ -91,6 +97,10 @@ final class ReadSchedule {
     }
 
     private final String store;
+
+    /** It is made once, since a full process refuses thousands of reads a second. */
+    private final ArchiveBusyException refusal;
+
     private final boolean hedges;
     private final RandomGenerator random;
     private final Consumer<Attempt> attempts;
@@ -109,7 +119,7 @@ final class ReadSchedule {
     private final NavigableSet<Long> admitted = new TreeSet<>();
 
     private long asked;
-    private long unqueuedNanos;
+    private long shortQueueNanos;
     private long fullUntilNanos = Long.MIN_VALUE;
     private boolean full;
     private long earnedNanos;
@@ -117,6 +127,7 @@ final class ReadSchedule {
     /** @param store its name, for messages */
     ReadSchedule(String store, boolean hedges, RandomGenerator random, Consumer<Attempt> attempts) {
         this.store = store;
+        refusal = new ArchiveBusyException("too many queries are waiting for the archive " + store);
         this.hedges = hedges;
         this.random = random;
         this.attempts = attempts;
@@ -200,12 +211,16 @@ final class ReadSchedule {
     private boolean admits(Read read, long nowNanos) {
         if (full
                 && !admitted.contains(read.deadlineNanos)
-                && turns.ahead(read.range.client()) > Math.max(FEW, limit.answersIn(LONGEST_QUEUE_NANOS))) {
+                && isLonger(turns.ahead(read.range.client()), ADMITTED_WAIT_NANOS)) {
             fullUntilNanos = nowNanos + FULL_FOR_NANOS;
             return false;
         }
         note(admitted, read, nowNanos);
         return true;
+    }
+
+    private boolean isLonger(long queuedReads, long nanos) {
+        return queuedReads > Math.max(BURST, limit.answersIn(nanos));
     }
 
     private static void note(NavigableSet<Long> calls, Read read, long nowNanos) {
@@ -217,9 +232,8 @@ final class ReadSchedule {
 
     private void age(long nowNanos) {
         limit.age(nowNanos);
-        unqueuedNanos = turns.anyWaits() ? unqueuedNanos : nowNanos;
-        full = (nowNanos - unqueuedNanos > FULL_AFTER_NANOS && (full || limit.hasSlowed()))
-                || nowNanos < fullUntilNanos;
+        shortQueueNanos = isLonger(turns.queued(), LONG_QUEUE_NANOS) ? shortQueueNanos : nowNanos;
+        full = (nowNanos - shortQueueNanos > FULL_AFTER_NANOS && limit.isStrained()) || nowNanos < fullUntilNanos;
         limit.setFull(full);
         long periods = (nowNanos - earnedNanos) / EARNING_NANOS;
         earnedNanos += periods * EARNING_NANOS;
@@ -262,8 +276,7 @@ final class ReadSchedule {
     }
 
     private void refuse(Read read) {
-        read.result.completeExceptionally(
-                new ArchiveBusyException("too many queries are waiting for the archive " + store));
+        read.result.completeExceptionally(refusal);
     }
 
     private void sendPlaced(long nowNanos) {

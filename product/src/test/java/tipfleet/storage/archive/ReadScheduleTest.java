@@ -73,11 +73,12 @@ class ReadScheduleTest {
 
     /** The usual load is 70% of what the store serves. */
     @ParameterizedTest
-    @CsvSource({"2,2000,2,1", "1,1000,3,2"})
-    void aStoreThatOnlyGetsSlowerStaysUsefulUnderWalletsThatRepeatAndIsCalmSoonAfterTheSurge(
-            int processes, int capacity, int times, int seed) {
+    @CsvSource({"false,2,2000,2,1", "false,1,1000,3,2", "true,2,2000,2,1"})
+    void aStoreThatSlowsOrThrottlesStaysUsefulUnderWalletsThatRepeatAndIsCalmSoonAfterTheSurge(
+            boolean throttles, int processes, int capacity, int times, int seed) {
         SimulatedBucket store = new SimulatedBucket(seed);
-        store.servedPerSecond = capacity;
+        store.mostPerSecond = throttles ? capacity : Double.MAX_VALUE;
+        store.servedPerSecond = throttles ? Double.MAX_VALUE : capacity;
         store.spread = 0.3;
         var wallets = store.new Wallets(store.nodes(processes), WALLET, 0.7 * capacity / 2);
         store.runFor(5 * SECOND);
@@ -96,9 +97,6 @@ class ReadScheduleTest {
         long slow = wallets.answeredNanos.stream()
                 .filter(nanos -> nanos > 250 * MILLI)
                 .count();
-        System.out.printf(
-                "SIM slower %d %d: useful %.2f; later failed %d slow %d of %d%n",
-                capacity, times, useful, wallets.failed, slow, wallets.answeredNanos.size());
         assertThat(useful).isGreaterThan(0.85);
         assertThat(wallets.failed + slow).isZero();
     }
