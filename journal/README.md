@@ -96,6 +96,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [Lag on links](lag-on-links.md) | Gateways steer each window by its lag, to under one call if need be, and links ping and resend by their number. An overload then ended by itself. **Replaced** by [clocked links](clocked-links.md). |
 | [Clocked links](clocked-links.md) | A link has one frame on its way, and each frame books a slot of its replica. Needs and their results wait for those frames too. |
+| [Meeting needs](meeting-needs.md) | A gateway fetches what its replicas lack, and they send nothing else. A full archive fed itself until new calls were turned away at once. |
 | [Blocks go first](blocks-go-first.md) | Only the loop's sleep gives imports their time, and a fork's burst no longer limits gateways' calls. |
 | [The cost of the fixes](cost-of-the-fixes.md) | In calm, waits and tip lag are as in 0.7.0. One core may answer a tenth less. |
 | [The last check of 0.8.0](check-of-0.8.0.md) | A record of 201,991 answers under 73 faults broke no promise. New tests still found bugs. |
