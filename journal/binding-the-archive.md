@@ -39,5 +39,11 @@ So one rare, slow step judges a store, and no reader has to.
 
 **What stays.** What happened below level 3 cannot be told. A copying tool writes the marker last, so twins that it writes over a live archive are believed until then. Both are in [the limits](../docs/promises.md#limits).
 A new fleet is at level 2 for the two or three requests that binding takes. If a leader dies between the marker and the commit, nodes of 0.8.0 cannot read the archive, though the level is still 2.
+To the coordinator an unclaimed store is like a full one: each node leads once to try it, and its probe leaves a claim of number 0 there.
+
+**Fault runs.** `tipfleet chaos` put a backup in place three times: alone, with the leader killed, and with the quorum killed. At 100 requests a second, 58,347 answers were right, and no promise was broken. A first run at the default rate, on three cores of a
+heavily loaded machine, had right answers too, but failed requests from before the first swap on. It also broke P4: the tip waited 6.9 s for the claim while a node was down, and the fault's start was logged only after the claim. The claim is now part of the healing.
+
+**Scripts of earlier bugs.** Two needed the new step, a `restore` after the put-back, and then passed: `store-put-back-loses-imported-past` and `backup-archive-put-back-loses-blocks`. `suspects-backup-overwrites-newer-archive` passed unchanged.
 
 **Tests.** `ArchiveBindingTest`, the cases of `PutBackTest` and `ImportedPastTest` that call `bind`, `LiveBackupIT`, and `StoredFleetIT`, which binds the stored fleets of four releases and puts their backups in.

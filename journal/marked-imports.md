@@ -16,4 +16,7 @@ And `false` gave a new way to a wrong answer, which the trial could not have: th
 
 **Cost.** About 20 bytes a line, or 30 a binary block. Each file's first block is encoded twice. An import no longer lists each block's accounts that no transaction names.
 
+**Scripts of earlier bugs.** About 24 import unmarked files. Of those, these were run with `--trust-marks`, and passed: `answers-older-import-revives-deleted-account`, `ops-backup-forgets-finished-import`, `ops-backup-refuses-operators-file`, `ops-corrected-import-is-ignored`,
+`ops-export-hides-imported-balances`, `ops-import-into-backup-stops-queries`, `second-killed-backup-spoils-good-copy` and `store-put-back-loses-imported-past`. The rest were not run with it.
+
 **Tests.** In `StartingStatesTest`: `aFileWhoseFirstBlockHasNoMarkIsRefusedUnlessItsMarksAreTrusted` and `anExportThatIsSplitAtEveryBlockNeedsNoOption`. Three tests of the guess went with it.

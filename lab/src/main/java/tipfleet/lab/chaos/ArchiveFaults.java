@@ -69,7 +69,7 @@ final class ArchiveFaults {
         log.ready(Step.ARCHIVE);
     }
 
-    /** A restore claims the backup. Healing supplies the old archive's block files. The fleet must make the rest again, and is waited for. */
+    /** Healing claims the backup with a restore, and supplies the old archive's block files. The fleet must make the rest again, and is waited for. */
     private Undo putBackupInPlace() throws IOException, InterruptedException {
         Path backup = archive.resolveSibling("archive.backup");
         Path lost = archive.resolveSibling("archive.lost");
@@ -77,8 +77,8 @@ final class ArchiveFaults {
         Thread.sleep(AGEING);
         Files.move(archive, lost);
         Files.move(backup, archive);
-        Injector.restore(testbed);
         return () -> {
+            Injector.restore(testbed);
             supplyBlocks(lost);
             long sealed = sealedCount(lost);
             for (long deadline = System.nanoTime() + REPAIR_PATIENCE.toNanos(); sealedCount(archive) < sealed; ) {
