@@ -24,7 +24,7 @@ A history that lacked anything took 5.5 rounds here, against the aim of two. The
 | --- | --- | --- |
 | What one need is | One search at owners, one run, or one range. A round has many | One need with a plan of owners, runs and a base. The walk over runs would have been written twice |
 | How a search of a part waits | It stops at the first range that it lacks, and runs again | A thread for each. Readers that take callbacks, which would be a second copy of each format |
-| Cached directories | Read in place, outside the heap | A copy for each search, as before: up to 150 KB by our estimate for a base of accounts |
+| Cached directories | Read in place, outside the heap | A copy for each search, as before |
 | An old transaction's bytes | The gateway reads 8 KiB, checks the frame, and sends only that | All 8 KiB, which is six packets on an ordinary network |
 | Old headers | 8,192 are cached, under their base's name | No cache. We guessed that it would never hit, since old transactions are spread evenly. It hit 62% of 69,000 look-ups, in a mix with only 200,000 accounts |
 | Bytes of blocks | Not cached at the gateway | A cache would need a way to hear of damage, and hot answers are cached already |
