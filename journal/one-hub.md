@@ -1,7 +1,7 @@
 # One hub for each gateway
 
 **Outcome:** one thread has a gateway's links, and load keeps calls in their cell. In the simulation, three times the capacity gets 0.83 to 0.88 of it answered within 300 ms, and calm returns in 2 s.
-On fast cores a gateway costs 5 to 25% more for each request. The goal of half as many constants was missed.
+With real processes on starved replicas it was only 0.24 to 0.30, against a goal of 0.8. On fast cores a gateway costs 5 to 25% more for each request. The goal of half as many constants was missed.
 
 ## The problem
 
@@ -63,6 +63,23 @@ Only `OwnRounds` was measured alone, on one machine: three replicas with 0.3 of 
 | Replicas read the archive, with no limit | 219 | not in 12 s |
 | With `OwnRounds` | 2,659 | after 6 s |
 | Gateways read the archive | 3,965, which is all | never lost |
+
+## A true overload with real processes
+
+The same rig had 0.15 of a core for each replica, gateways that read the archive, and 6,000 requests/s. It answered 3,900 to 5,400 attempts a second, and clients' repeats made the load over three times that.
+No reply took over 1.8 s, and an earlier surge of 5,000 was over within 6 s. But most answers were late. Variants took turns on one fleet, for 7 s each, on a busy machine.
+
+| In a lasting overload | Timely answers, over all answers |
+| --- | --- |
+| The product | 0.29, 0.25, 0.30, 0.24 |
+| Half of the window | 0.35, 0.38 |
+| A third of it | 0.46 |
+| Refusals after 50 ms, and six for each start | 0.35, 0.37 |
+| That, and half of the window | 0.53 |
+
+A call with needs passes its replica two or three times, and each pass waits for the full windows of all links. At that quota, replicas also seem to fall silent for 150 ms often: gateways retried thousands of calls that no replica had refused.
+Half of the window with refusals after 50 ms lowered the simulation's figures, from 0.88 to 0.82 and from 0.84 to 0.75, since frames get smaller. So neither was kept. Real small hosts should decide.
+A better lever may be to have a replica run the calls whose needs are met before new ones, and reply for them at once.
 
 ## What the hub costs on fast cores
 
