@@ -82,3 +82,7 @@ So the same usual load took 1,110 reads a second before the peak, and 5,310 afte
 
 One false start was instructive. By a mistake in the rig the gateways had no archive, so replicas met their own needs. That fleet, just restarted, did not leave an overload at the usual load in 80 s.
 Calls that waited for needs had left their windows, and nothing had replaced the limit on them that the old path had.
+
+## The third question
+
+With calls admitted to the archive only while it has time for them, and no hedge or retry of a gateway's own needs, does the same fleet carry the peak and the loss? The collapse was fixed in a simulation, and only real hosts have shown it.
