@@ -86,3 +86,8 @@ Calls that waited for needs had left their windows, and nothing had replaced the
 ## The third question
 
 With calls admitted to the archive only while it has time for them, and no hedge or retry of a gateway's own needs, does the same fleet carry the peak and the loss? The collapse was fixed in a simulation, and only real hosts have shown it.
+
+## The question at full size
+
+45 replicas now carry the loss. Do 400, when a cell has 44 replicas and six loaded links to each, a block passes more relays, and a gateway takes 15,000 requests/s? And what breaks first when the zone returns with empty disks?
+No smaller fleet has those cells and trees. Release 0.8.0 was not run at this size, since [a build shortly before it](zone-loss-on-machines.md#400-replicas-no) and the 45 replicas above had already shown where it fails.
