@@ -57,6 +57,7 @@ What matters is that a call which gets in ends before its client repeats it. A g
 
 Telling a full store from a burst took four tries, each of which failed one older simulation. A queue that stands for half a second is not enough, since stray throttling and large pages make one.
 It must be 100 ms and 64 reads long, and the store must throttle 1 request in 100 or take twice its calm time. Those numbers were fitted to the simulations, with their seeds, and no real store has tested them.
+Two tries to fill a computed archive on one machine failed: 120 reads a second for each folder was never reached, and with 30 the run gave no result in four minutes.
 
 Equal reads that are under way are not shared. The gateway no longer hedges a call that waits for its own needs, and we did not count what is left to share.
 
