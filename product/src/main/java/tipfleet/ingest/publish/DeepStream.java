@@ -58,6 +58,14 @@ final class DeepStream {
         return marks;
     }
 
+    BlockHeader newest() {
+        return newest;
+    }
+
+    boolean contains(Hash block) {
+        return line.contains(block);
+    }
+
     boolean isExtendedBy(Block block) {
         return newest.hash().equals(block.parent());
     }

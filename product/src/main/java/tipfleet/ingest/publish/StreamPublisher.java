@@ -37,6 +37,7 @@ import tipfleet.storage.blockjson.StateMarks;
  * <p>A child of the head is posted at once, and so is a block that cannot move the head, such as a repeat. Any other
  * block begins a branch, which lasts while each block is the child of the one before. So a branch's newest block is held
  * back until it is known whether it is the last, unless the stream says. A branch that is too long to stage ends when it has become the head.
+ * One that the stream leaves before it has outgrown the head stays staged.
  *
  * <p>A spent rival of a head that the stream has passed begins a branch too, which is a return if it ends on a spent block.
  * A block that is refused as too deep begins a {@link DeepStream}.
@@ -124,12 +125,49 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void publishFirst(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
+        if (repeatsHeldBranch(ready.getFirst())) {
+            return;
+        }
+        leaveBranchUnlessExtendedBy(ready.getFirst());
         newest = ready.getFirst();
         forks.setWanted(asksForHead(newest, ready.listIterator(1)));
         advance(ready.getFirst());
         if (!holdsBlockBack() && !endsStaged) {
             forks.waitsFor(null);
         }
+    }
+
+    /** A producer may send lines again, as after a reconnection. They say nothing new unless they have {@code head}. */
+    private boolean repeatsHeldBranch(BlockJson.Exported next) {
+        Hash block = next.block().hash();
+        return next.head() == null
+                && ((held != null && (held.header().hash().equals(block) || unserved.contains(block)))
+                        || (deep != null && deep.contains(block)));
+    }
+
+    /** Another line shows nothing of where a branch ends, so it ends only one that has outgrown the head or that the stream has ended. */
+    private void leaveBranchUnlessExtendedBy(BlockJson.Exported next) throws IOException, InterruptedException {
+        if (held != null && !held.header().hash().equals(next.block().parent())) {
+            if (hasOutgrownHead() && !held.spent()) {
+                finishBranch();
+            } else {
+                stageHeld(held);
+            }
+        }
+        if (deep != null && !deep.isExtendedBy(next.block())) {
+            if (deep.lead() > 0 || endsDeepBranch(deep, newest) || endsDeepBranch(deep, next)) {
+                finishBranch();
+            } else {
+                deep.stage();
+            }
+            deep = null;
+        }
+    }
+
+    private static boolean endsDeepBranch(DeepStream branch, BlockJson.@Nullable Exported line) {
+        return line != null
+                && Boolean.TRUE.equals(line.head())
+                && branch.newest().hash().equals(line.block().hash());
     }
 
     /** After a failure, tells the fleet of a fork that was left unfinished. The rest of the input may show that it was to be the head. */
@@ -152,10 +190,6 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void advance(BlockJson.Exported next) throws IOException, InterruptedException {
-        if (deep != null && !deep.isExtendedBy(next.block())) {
-            finishBranch();
-            deep = null;
-        }
         endsStaged = stageOnly || Boolean.FALSE.equals(next.head());
         take(next.block(), marksToPost(next), next.stateFrom());
         noteMarks(next);
@@ -311,8 +345,7 @@ public final class StreamPublisher implements AutoCloseable {
     private void take(Block block, Finality own, long stateFrom) throws IOException, InterruptedException {
         byte[] json = toLastJson(block);
         Held parent = held;
-        boolean goesOn = parent != null && parent.header().hash().equals(block.parent());
-        if (parent != null && (goesOn || parent.spent())) {
+        if (parent != null) {
             stageHeld(parent);
         }
         if (deep != null) {
@@ -325,7 +358,7 @@ public final class StreamPublisher implements AutoCloseable {
                 goOnAfterRival(branch, e);
             }
             return;
-        } else if (parent != null && goesOn) {
+        } else if (parent != null) {
             hold(block.header(), own, parent.branch());
             // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
             if (parent.branch().poster().hasMovedHead()) {
@@ -334,7 +367,7 @@ public final class StreamPublisher implements AutoCloseable {
             return;
         }
 
-        finishBranch();
+        forks.waitsFor(null);
         pass(block.parent());
         if (!unserved.isEmpty() && !unserved.getLast().equals(block.parent())) {
             unserved.clear();
