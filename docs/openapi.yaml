@@ -513,7 +513,7 @@ paths:
           in: query
           description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
-        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head. With later, the block is provisional if it can be, and never moves the head.", schema: {type: string, enum: ['true', 'false', later]}}
+        - {name: head, in: query, description: "False stages the block, and true makes it the head at once. Without it, a fork that is no higher than the head is provisional, unless it has wait=tip or ends a run of head=false. It is then not served until it outgrows the head.", schema: {type: boolean}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
         - {name: afterOrder, in: query, description: Move the head only if this is the headOrder of /v1/ledger., schema: {$ref: '#/components/schemas/Count'}}
         - {name: current, in: query, description: The ledger stands on this block now. It needs after or afterOrder. With afterOrder a spent block becomes the head again., schema: {type: boolean}}
@@ -702,6 +702,14 @@ paths:
                 parent: {$ref: '#/components/schemas/Hash'}
                 current: {type: boolean, description: True if it is so even though that block has been the head before.}
                 turn: {type: string, description: "From GET /v1/ledger. A copy that comes after a later report on the head then gets 409 turn_over."}
+                newest:
+                  type: object
+                  description: "The branch's newest block, if the ledger is on it and its end is not known. From feature level 3, queries then get ledger_lost unless the head moves within 30 s."
+                  required: [height, hash, parent]
+                  properties:
+                    height: {type: integer, format: int64, minimum: 0}
+                    hash: {$ref: '#/components/schemas/Hash'}
+                    parent: {$ref: '#/components/schemas/Hash'}
       responses:
         '200': {description: "If that is a fork, clients are warned unless the tip follows within 30 s."}
         '400': {$ref: '#/components/responses/Rejected'}

@@ -22,7 +22,8 @@ Refusing every plain fork would close that too, but an old publisher would stop 
 The refusal is needed because viem and ethers show no header. Its cost is that a stray rival on a quiet ledger stops queries until the next block or report.
 
 **`publish` on a pipe.** The trial left an unended branch merely staged, so its dead rival was served with only a header. Posting its blocks plainly is unsafe: a plain post ends a run of `head=false`, and another publisher may have staged the parent.
-So `head=later` stages a block provisionally and can never move the head. The log had those terms already, for the lower blocks of a shared request.
+Our first answer, `head=later`, staged a block provisionally and could never move the head. It [reached only new blocks of a shallow fork](bugs/publishing/silent-pipe-serves-dead-branch.md), and is gone.
+`publish` now adds the branch's newest block to its report of the fork, and such a report ends in the refusal whatever kind of block it names.
 
 Deleting the timer took about 780 lines from the product: the timer, the feeds' lists of refused blocks, the early refusal of large bodies, and the rules for overtaken posts.
 

@@ -4,6 +4,7 @@
 
 **Usual causes:** The ledger's state was inferred from a post that did not state it, and a late post looked like a new one.
 
+- [A silent pipe left a dead branch served, unless its fork was new and shallow](silent-pipe-serves-dead-branch.md)
 - [A repeated line made `publish` serve half a fork](repeat-on-a-pipe-ends-fork.md)
 - [A post just after `rewind` got `fork_too_deep`](post-overtakes-permit.md)
 - [A feed's bad disk hid some forks, and revived the warning of another](bad-disk-and-fork-warnings.md)

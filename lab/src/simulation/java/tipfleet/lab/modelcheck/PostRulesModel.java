@@ -13,6 +13,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
@@ -27,7 +28,7 @@ import tipfleet.protocol.log.ReplicatedState;
  *
  * <p>One publisher follows a ledger that moves {@link #MOVES} times, to any block, and posts each new branch block by block. Any of
  * its posts may come again at any time. The tip may move to any successor, and the publisher may end a whole provisional branch with {@code head=true}.
- * Below feature level 3 a timer ends it instead. That the branch becomes overdue, or an import, may take the place of a move.
+ * Below feature level 3 a timer ends it instead. That a provisional or reported branch becomes overdue, or an import, may take the place of a move.
  *
  * @param posts those sent so far, with the order that each return named
  * @param burst the blocks of the ledger's last move that are still to be posted
@@ -93,6 +94,9 @@ record PostRulesModel(
                     "the branch is overdue",
                     new PostRulesModel(flaw, moves + 1, then, posts, ledger, burst, stood, tips, wrong));
         }
+        if (provisional == null && moves < MOVES && chain.level() >= FeatureLevel.THREE && isAboutToFork(chain)) {
+            next.accept("the publisher reports its branch, and rests", reportAndRest(chain));
+        }
         if (burst.isEmpty() && !hasTimer && hash(ledger).equals(provisional)) {
             Post end = new Post(ledger, PostTerms.HEAD);
             next.accept(
@@ -112,6 +116,20 @@ record PostRulesModel(
                 next.accept(blockOf(move.block()) + " becomes the tip", serve(move));
             }
         }
+    }
+
+    private boolean isAboutToFork(Chain chain) {
+        return !burst.isEmpty() && !chain.isHead(hash(burst.getFirst())) && chain.forks(info(burst.getFirst()));
+    }
+
+    private PostRulesModel reportAndRest(Chain chain) {
+        BlockInfo block = info(burst.getFirst());
+        ReplicatedState state = new ReplicatedState(log);
+        state.apply(new Command.OfferFork(ForkOffer.of(block, chain).reaching(block)));
+        state.apply(new Command.WarnOfFork(0, block.hash(), state.unendedBranch() != null));
+        ReplicatedState.Snapshot then = state.snapshot();
+        String wrong = then.word().lost() ? "" : "a dead branch is served for ever";
+        return new PostRulesModel(flaw, moves + 1, then, posts, ledger, burst, stood, tips, wrong);
     }
 
     private PostRulesModel moveTo(Block block) {

@@ -75,7 +75,6 @@ final class ChainViews {
                 turn,
                 chain.level() < FeatureLevel.ONE ? null : chain.shownOrder(),
                 rewind != null,
-                chain.rewindPermit(),
-                chain.level());
+                chain.rewindPermit());
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import tipfleet.ingest.publish.ForkReport;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ForkOffer;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
@@ -73,6 +74,10 @@ final class ForkOffers {
         if (report == null || !report.namesBlock()) {
             throw ApiException.badRequest("the body needs head, hash, parent and a height from 0");
         }
+        ForkReport.Newest newest = report.newest();
+        if (newest != null && !(newest.namesBlock() && newest.height() >= report.height())) {
+            throw ApiException.badRequest("newest: it needs hash, parent and a height from that of the first block");
+        }
         Chain chain = registrar.awaitChain();
         if (report.turn() != null && !report.turn().equals(registrar.presentTurn())) {
             throw PostRefusals.turnOver();
@@ -83,7 +88,7 @@ final class ForkOffers {
         if (leavesHead(List.of(block), terms, chain, true)
                 && (current || isNew(block, chain))
                 && !oldBlocks.isBelowFirstBlock(block, chain)) {
-            registrar.forkWaits(block, chain);
+            registrar.forkWaits(ForkOffer.of(block, chain).reaching(newest == null ? null : unread(newest.header())));
         }
         call.respondJson(200, report);
     }

@@ -1,6 +1,7 @@
 package tipfleet.ingest.publish;
 
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -8,6 +9,7 @@ import tipfleet.protocol.ledger.Hash;
  *
  * @param current true if it is so even though the block has been the head before
  * @param turn if given, the report counts only until the next one on the head
+ * @param newest given if the ledger is on that branch, whose end is not known. Queries are then refused if the head stays
  */
 public record ForkReport(
         Hash head,
@@ -15,12 +17,28 @@ public record ForkReport(
         Hash hash,
         Hash parent,
         @Nullable Boolean current,
-        @Nullable String turn) {
+        @Nullable String turn,
+        @Nullable Newest newest) {
+    public record Newest(Long height, Hash hash, Hash parent) {
+        public boolean namesBlock() {
+            return hash != null && parent != null && height != null && height >= 0;
+        }
+
+        public BlockHeader header() {
+            return new BlockHeader(height, hash, parent, 0, 0);
+        }
+    }
+
     ForkReport inTurn(@Nullable String present) {
-        return new ForkReport(head, height, hash, parent, current, present);
+        return new ForkReport(head, height, hash, parent, current, present, newest);
+    }
+
+    ForkReport reaching(BlockHeader last) {
+        return new ForkReport(
+                head, height, hash, parent, current, turn, new Newest(last.height(), last.hash(), last.parent()));
     }
 
     public boolean namesBlock() {
-        return head != null && hash != null && parent != null && height != null && height >= 0;
+        return head != null && new Newest(height, hash, parent).namesBlock();
     }
 }

@@ -5,6 +5,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 
 /**
  * Tells the fleet of a fork that a stream has begun and not ended, since staged blocks may be mere rivals. It needs a thread of its own:
@@ -17,7 +19,14 @@ final class ForkReporter {
     private final FeedClient client;
     private volatile @Nullable ForkReport begun;
     private volatile boolean wanted;
+    private volatile @Nullable BlockHeader newest;
     private @Nullable ForkReport seen;
+
+    /** The head that an unended branch was last reported to replace. */
+    private volatile @Nullable Hash rivalled;
+
+    /** The last branch of new blocks that was reported. It belongs to the stream's thread. */
+    private @Nullable ForkReport newRival;
 
     ForkReporter(FeedClient client) {
         this.client = client;
@@ -25,7 +34,37 @@ final class ForkReporter {
 
     /** @param fork null if there is none any more */
     void waitsFor(@Nullable ForkReport fork) {
+        newest = null;
         begun = fork;
+    }
+
+    /** @param block the newest of the fork, if the ledger is on it and its end may never come */
+    void standsOn(@Nullable BlockHeader block) {
+        newest = block;
+    }
+
+    /** Reports a fork of new blocks without waiting for a round. That is done once for each fork, unless it is asked for {@code again}. */
+    void reportNew(boolean again) throws InterruptedException {
+        ForkReport fork = begun;
+        if (fork != null && (again || !fork.equals(newRival))) {
+            newRival = fork;
+            reportNow();
+        }
+    }
+
+    boolean hasReportedRivalOf(Hash head) {
+        return head.equals(rivalled);
+    }
+
+    boolean hasReportedNewRivalOf(Hash head) {
+        return newRival != null && newRival.head().equals(head);
+    }
+
+    /** The stream is about to say where the ledger stands, which replaces its reports. */
+    void ends() {
+        newest = null;
+        rivalled = null;
+        newRival = null;
     }
 
     /** Whether the stream's newest line of blocks is to be the head, and not only staged. */
@@ -40,8 +79,13 @@ final class ForkReporter {
     /** It asks each feed only once, so that a stream which has run out of patience ends. */
     void reportNow() throws InterruptedException {
         ForkReport fork = begun;
+        BlockHeader last = newest;
         try {
             if (fork != null) {
+                if (last != null) {
+                    rivalled = fork.head();
+                    fork = fork.reaching(last);
+                }
                 FeedClient once = client.withNoPatience();
                 once.reportFork(fork.inTurn(once.ledger().turn()));
             }

@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -24,7 +23,6 @@ import tipfleet.protocol.ledger.Hash;
  * @param headOrder rises each time that the head moves; null while the fleet has a node of release 0.6.0
  * @param rewinding whether the fleet is on its way to the head by a rewind, and takes no new block
  * @param rewindPermit an operator's, until it is used or lapses
- * @param featureLevel the fleet's; null from a feed of release 0.8.0
  */
 public record LedgerView(
         @Nullable BlockHeader head,
@@ -39,16 +37,10 @@ public record LedgerView(
         @Nullable String turn,
         @Nullable Long headOrder,
         Boolean rewinding,
-        @Nullable RewindPermit rewindPermit,
-        @Nullable Integer featureLevel) {
+        @Nullable RewindPermit rewindPermit) {
     /** A feed of release 0.6.0 says nothing of rewinds. */
     public LedgerView {
         rewinding = Boolean.TRUE.equals(rewinding);
-    }
-
-    /** Whether every feed takes {@code head=later}. */
-    boolean takesHeadLater() {
-        return featureLevel != null && featureLevel >= FeatureLevel.THREE;
     }
 
     /** That block and its ancestors, as far as they are among {@code blocks}. */

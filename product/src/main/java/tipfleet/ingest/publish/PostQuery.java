@@ -27,8 +27,7 @@ public record PostQuery(PostTerms placement, boolean awaitTip, boolean rewind) {
         if (wait != null && !wait.equals("tip")) {
             throw ApiException.badRequest("wait: the only value is tip");
         }
-        boolean later = "later".equals(call.parameter("head"));
-        Boolean head = later ? Boolean.FALSE : optional(call, "head", PostQuery::truth);
+        Boolean head = optional(call, "head", PostQuery::truth);
         boolean staged = Boolean.FALSE.equals(head);
         Hash after = optional(call, "after", Hash::parse);
         Long afterOrder = optional(call, "afterOrder", text -> wholeNumber(text, "an order"));
@@ -45,14 +44,14 @@ public record PostQuery(PostTerms placement, boolean awaitTip, boolean rewind) {
                 optional(call, "safe", PostQuery::height),
                 optional(call, "finalized", PostQuery::height),
                 stateFrom == null ? 0 : stateFrom);
-        boolean mayWait = later || (head == null && wait == null && !current);
+        boolean mayWait = head == null && wait == null && !current;
         return new PostQuery(new PostTerms(staged, after, marks, current, afterOrder, mayWait), wait != null, rewind);
     }
 
     String path() {
         StringJoiner path = new StringJoiner("&", "/v1/blocks?", "").setEmptyValue("/v1/blocks");
         Finality marks = placement.finality();
-        add(path, "head", !placement.mayWait() ? !placement.staged() : placement.staged() ? "later" : null);
+        add(path, "head", placement.mayWait() ? null : !placement.staged());
         add(path, "after", placement.after());
         add(path, "afterOrder", placement.afterOrder());
         add(path, "current", placement.current() ? "true" : null);

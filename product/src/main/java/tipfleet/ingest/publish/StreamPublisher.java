@@ -64,15 +64,8 @@ public final class StreamPublisher implements AutoCloseable {
      *
      * @param own the marks to post it with
      * @param spent whether the fleet had it as spent when its branch began
-     * @param staged the fleet's receipt, if it has been staged already
      */
-    private record Held(
-            BlockHeader header,
-            Bytes json,
-            Finality own,
-            Branch branch,
-            boolean spent,
-            @Nullable Receipt staged) {}
+    private record Held(BlockHeader header, Bytes json, Finality own, Branch branch, boolean spent) {}
 
     private final FeedClient client;
     private final boolean stageOnly;
@@ -134,6 +127,8 @@ public final class StreamPublisher implements AutoCloseable {
         advance(ready.getFirst());
         if (!holdsBlockBack() && !endsStaged) {
             forks.waitsFor(null);
+        } else if (mayPause) {
+            reportUnended(false);
         }
     }
 
@@ -151,6 +146,7 @@ public final class StreamPublisher implements AutoCloseable {
             if (hasOutgrownHead() && !held.spent()) {
                 finishBranch();
             } else {
+                reportUnended(true);
                 stageHeld(held);
             }
         }
@@ -158,6 +154,7 @@ public final class StreamPublisher implements AutoCloseable {
             if (deep.lead() > 0 || endsDeepBranch(deep, newest) || endsDeepBranch(deep, next)) {
                 finishBranch();
             } else {
+                reportUnended(true);
                 deep.stage();
             }
             deep = null;
@@ -204,12 +201,16 @@ public final class StreamPublisher implements AutoCloseable {
         BlockHeader head = last.branch().seen().head();
         // Until a stream has moved the head it may be a replay, whose next block leaves this rival again.
         boolean ends = Boolean.TRUE.equals(next.head()) && (hasMovedHead || !last.spent());
+        if (last.header().equals(head)) {
+            // The stream is back from a branch that it reported. A bare repeat of the head does not outweigh new
+            // blocks.
+            ends = Boolean.TRUE.equals(next.head())
+                    || !forks.hasReportedNewRivalOf(last.header().hash());
+        }
         if (endsStaged) {
             stageHeld(last);
         } else if (ends || head == null || (head.hash().equals(last.header().parent()) && !last.spent())) {
             finishBranch();
-        } else if (mayPause && !last.spent() && !hasOutgrownHead()) {
-            stageProvisionally(last);
         }
     }
 
@@ -226,21 +227,19 @@ public final class StreamPublisher implements AutoCloseable {
         lineEnd = next.block().hash();
     }
 
-    /** If the pipe falls silent now, the fleet must not go on serving the branch that the ledger has left. */
-    private void stageProvisionally(Held block) throws IOException, InterruptedException {
-        Branch branch = block.branch();
-        if (!branch.seen().takesHeadLater()) {
+    /**
+     * Tells the fleet that the ledger is on the held branch, so that the old one is not served for ever if no more comes. A branch that
+     * the fleet knows may be a late repeat, so it is reported only if the stream rests on it.
+     */
+    private void reportUnended(boolean isLeft) throws InterruptedException {
+        BlockHeader last = deep != null ? deep.newest() : held == null ? null : held.header();
+        if (last == null || endsStaged || (held != null && held.spent() && !hasMovedHead)) {
+            forks.standsOn(null);
             return;
         }
-        try {
-            Receipt receipt =
-                    post(block, replacing(branch.seen()).with(branch.marks()).provisionally());
-            held = new Held(block.header(), block.json(), block.own(), branch, false, receipt);
-        } catch (RefusedException e) {
-            LOG.debug(
-                    "block {} waits for the rest of its branch: {}",
-                    block.header().hash(),
-                    e.getMessage());
+        forks.standsOn(last);
+        if (held == null || !(held.spent() || held.branch().seen().staged().contains(last))) {
+            forks.reportNew(isLeft);
         }
     }
 
@@ -360,6 +359,10 @@ public final class StreamPublisher implements AutoCloseable {
             return;
         } else if (parent != null) {
             hold(block.header(), own, parent.branch());
+            if (parent.spent() && !parent.branch().seen().blocks().contains(block.header())) {
+                // This block is no replay, whatever those below it were.
+                forks.waitsFor(forkBegunBy(block.header(), parent.branch().seen()));
+            }
             // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
             if (parent.branch().poster().hasMovedHead()) {
                 finishBranch();
@@ -376,7 +379,8 @@ public final class StreamPublisher implements AutoCloseable {
         kept.noteServed(ledger);
         forks.waitsFor(forkBegunBy(block.header(), ledger));
         Finality marks = new Finality(null, null, stateFrom);
-        if (stageOnly || !canBecomeHead(block.header(), ledger)) {
+        boolean isBack = block.header().equals(ledger.head()) && forks.hasReportedRivalOf(block.hash());
+        if (stageOnly || !(isBack || canBecomeHead(block.header(), ledger))) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), own, terms.with(marks), ledger);
             if (receipt == null) {
@@ -402,9 +406,9 @@ public final class StreamPublisher implements AutoCloseable {
     private @Nullable ForkReport forkBegunBy(BlockHeader block, LedgerView ledger) {
         BlockHeader head = ledger.head();
         boolean returns = hasMovedHead && ledger.blocks().contains(block) && isReturn(block, ledger);
-        return head == null || head.hash().equals(block.parent())
+        return head == null || head.hash().equals(block.parent()) || head.equals(block)
                 ? null
-                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns, null);
+                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns, null, null);
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
@@ -450,17 +454,13 @@ public final class StreamPublisher implements AutoCloseable {
 
     private void hold(BlockHeader block, Finality own, Branch branch) {
         held = new Held(
-                block, Bytes.wrap(lastJson), own, branch, branch.seen().blocks().contains(block), null);
+                block, Bytes.wrap(lastJson), own, branch, branch.seen().blocks().contains(block));
     }
 
     private void stageHeld(Held block) throws IOException, InterruptedException {
         try {
             receipts.accept(
-                    block.staged() != null
-                            ? block.staged()
-                            : block.branch()
-                                    .poster()
-                                    .addOrRefuse(block.header().height(), placement -> post(block, placement)));
+                    block.branch().poster().addOrRefuse(block.header().height(), placement -> post(block, placement)));
             addBounded(unserved, block.header().hash(), Chain.MAX_DEAD_BLOCKS);
         } catch (RefusedException e) {
             if (canRewind(block, e)) {
@@ -511,6 +511,7 @@ public final class StreamPublisher implements AutoCloseable {
     /** Posts the block that is held back, if there is one, as the last of its branch. */
     public void finishBranch() throws IOException, InterruptedException {
         boolean staysStaged = endsStaged && held == null;
+        forks.ends();
         if (held != null) {
             finishHeld(held);
         }

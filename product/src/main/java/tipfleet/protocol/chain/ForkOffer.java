@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Hash;
 
@@ -8,11 +9,20 @@ import tipfleet.protocol.ledger.Hash;
  *
  * @param head that of the chain at the time
  * @param headMovedAt likewise
+ * @param newest that of the branch, if its publisher has said that the ledger is on it and has not ended it
  */
-public record ForkOffer(BlockInfo block, Hash head, long headMovedAt) {
+public record ForkOffer(
+        BlockInfo block,
+        Hash head,
+        long headMovedAt,
+        @Nullable BlockInfo newest) {
     /** For a chain that has a head. */
     public static ForkOffer of(BlockInfo block, Chain seen) {
-        return new ForkOffer(block, seen.headBranch().getLast().hash(), seen.headMovedAt());
+        return new ForkOffer(block, seen.headBranch().getLast().hash(), seen.headMovedAt(), null);
+    }
+
+    public ForkOffer reaching(@Nullable BlockInfo last) {
+        return new ForkOffer(block, head, headMovedAt, last);
     }
 
     /** Whether the head has stayed where it was. A new generation counts as a move, though the ledger has made none. */

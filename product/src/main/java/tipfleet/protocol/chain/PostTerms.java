@@ -83,11 +83,6 @@ public record PostTerms(
         return head != null && after != null && after.equals(chain.provisional()) ? onlyAfter(head.hash()) : this;
     }
 
-    /** Stages the block, provisionally if it is of a fork that is no higher than the head. Unlike a plain post, it never moves the head. */
-    public PostTerms provisionally() {
-        return new PostTerms(true, after, finality, false, afterOrder, true);
-    }
-
     public PostTerms with(Finality marks) {
         return new PostTerms(staged, after, marks, current, afterOrder, mayWait);
     }

@@ -119,6 +119,7 @@ final class Grants {
                 urgent,
                 ledger != LedgerStatus.FOLLOWED,
                 ledger == LedgerStatus.LOST,
+                ledger == LedgerStatus.LOST ? log.state().unendedBranch() : null,
                 log.chain().version(),
                 update,
                 roster));

@@ -2,6 +2,7 @@ package tipfleet.protocol.message;
 
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
@@ -25,6 +26,7 @@ public sealed interface ToReplica {
      * @param urgent whether to renew at once, because the leader needs a sign of life
      * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
      * @param ledgerLost whether queries are refused for that
+     * @param unendedBranch the block that the refusal names, if any
      */
     record Grant(
             long term,
@@ -37,6 +39,7 @@ public sealed interface ToReplica {
             boolean urgent,
             boolean forkTooDeep,
             boolean ledgerLost,
+            @Nullable BlockInfo unendedBranch,
             long chainVersion,
             @Nullable ChainUpdate update,
             @Nullable RosterUpdate roster)

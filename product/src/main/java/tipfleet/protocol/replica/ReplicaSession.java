@@ -7,6 +7,7 @@ import tipfleet.protocol.LedgerStatus;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.FeatureLevel;
@@ -61,6 +62,7 @@ public final class ReplicaSession {
     private @Nullable Tip startedTip;
     private boolean pollFailed;
     private LedgerStatus ledger = LedgerStatus.FOLLOWED;
+    private @Nullable BlockInfo unendedBranch;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
     private @Nullable String trouble;
@@ -192,7 +194,7 @@ public final class ReplicaSession {
                 servedEpoch,
                 pollFailed,
                 ledger,
-                ledger == LedgerStatus.LOST ? chain.newestProvisional() : null);
+                unendedBranch);
         if (!standing.equals(shown)) {
             shown = standing;
             effects.standingChanged(standing);
@@ -233,6 +235,7 @@ public final class ReplicaSession {
         startedTip = grant.startedTip();
         pollFailed = false;
         ledger = LedgerStatus.of(grant.forkTooDeep(), grant.ledgerLost());
+        unendedBranch = grant.unendedBranch();
         if (leaving && grant.state() == ReplicaState.GONE && state != ReplicaState.GONE) {
             effects.left();
         }

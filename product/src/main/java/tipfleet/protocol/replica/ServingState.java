@@ -19,7 +19,7 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
  * @param chosenEpoch that of the last choice that it has heard of
  * @param servedEpoch the newest that it has heard a poll to have proved
  * @param pollFailed whether a poll has found no majority since the last grant
- * @param unendedBranch the newest block of the provisional branch, if the ledger is lost while there is one
+ * @param unendedBranch the newest block of a branch that nobody has ended, if the ledger is lost while there is one
  */
 public record ServingState(
         ReplicaState state,

@@ -36,7 +36,7 @@ public final class Refusals {
 
     private Refusals() {}
 
-    /** {@link #LEDGER_LOST}, with the remedy for a provisional branch that has that newest block. */
+    /** {@link #LEDGER_LOST}, with the remedy for an unended branch that has that newest block. */
     public static Refused unendedBranch(BlockInfo newest) {
         return new Refused(
                 LEDGER_LOST.code(),

@@ -97,6 +97,6 @@ class LossReportsTest {
 
     private LedgerView ledger(String turn) {
         return new LedgerView(
-                head, head, 0, 0, null, null, List.of(head), List.of(), List.of(), turn, null, false, null, null);
+                head, head, 0, 0, null, null, List.of(head), List.of(), List.of(), turn, null, false, null);
     }
 }

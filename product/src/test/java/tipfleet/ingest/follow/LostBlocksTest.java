@@ -29,7 +29,6 @@ class LostBlocksTest {
                 null,
                 null,
                 false,
-                null,
                 null);
         LostBlocks lost = new LostBlocks(
                 new FleetSide(null, null, null, new PostedBlocks(), null, null, null),

@@ -81,7 +81,7 @@ class KeptPostsTest {
     private static LedgerView servedUpTo(int height) {
         BlockHeader tip = header(height);
         return new LedgerView(
-                tip, tip, height - 1, 0, null, null, List.of(tip), List.of(), List.of(), null, null, false, null, null);
+                tip, tip, height - 1, 0, null, null, List.of(tip), List.of(), List.of(), null, null, false, null);
     }
 
     private static BlockHeader header(int height) {

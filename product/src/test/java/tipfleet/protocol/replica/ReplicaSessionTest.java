@@ -466,6 +466,7 @@ class ReplicaSessionTest implements SessionEffects {
                 false,
                 false,
                 false,
+                null,
                 chain.get().version(),
                 new ChainUpdate.Copy(chain.get()),
                 null));

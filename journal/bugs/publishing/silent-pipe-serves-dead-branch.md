@@ -1,0 +1,22 @@
+# A silent pipe left a dead branch served, unless its fork was new and shallow
+
+Found by a model that tested the running fleet. No release had `head=later`.
+
+- A pipe fell silent in a return or a deep fork. After 30 s clients got only a header, and no refusal.
+- `head=later` on a block that was staged already got 202, and did nothing. Clients got not even the header.
+
+**Cause.** The refusal hung on a provisional block in the chain. Spent, staged and deep blocks can never become provisional.
+
+**Fix.** The refusal also follows from a report of a fork that names the branch's `newest` block, and `head=later` is gone.
+A report names the head and a turn, so a late copy changes nothing. It ends as any reported fork does, with a new head or `"lost": false`.
+`publish` reports a branch of new blocks at once, and one of known blocks only when it rests there. If a replay of known blocks then comes back to the head, it says so, which withdraws the report.
+
+Two options were rejected by reasoning, and not built.
+
+- Letting `head=later` make a known block provisional. A late repeat would have stopped queries, and returns and deep forks would have needed a second mechanism.
+- Refusing for every reported or refused fork. An old file, or a stray post of a deep block, would have stopped queries.
+
+**Left.** A `publish` that has not moved the head yet cannot tell a return from a replay, so it reports none.
+
+**Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
+and `CoordinatorTest.aReportedBranchThatNobodyEndsIsRefusedFromLevelThreeUntilTheLedgerIsFound`. `PostRulesModel` lets a publisher report a fork and rest, and the rules hold in its 1,501,394 states.
