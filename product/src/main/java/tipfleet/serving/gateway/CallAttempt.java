@@ -66,7 +66,7 @@ final class CallAttempt implements CallLink.Caller {
         return wasRefused;
     }
 
-    /** Whether this gateway has worked on its needs. Another attempt would bring the same needs here again. */
+    /** Whether this gateway has worked on its needs, and left none of the last round to the replica. Another attempt would bring the same needs here again. */
     boolean usedMeeter() {
         return usedMeeter;
     }
@@ -119,6 +119,11 @@ final class CallAttempt implements CallLink.Caller {
         usedMeeter = true;
         keptSinceNanos = forwarder.nowNanos();
         meeting = underWay;
+    }
+
+    @Override
+    public void declinedNeeds() {
+        usedMeeter = false;
     }
 
     @Override

@@ -2,7 +2,6 @@ package tipfleet.serving.gateway;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -78,8 +77,8 @@ final class GatewayNeeds implements Meeter {
     }
 
     @Override
-    public CompletableFuture<byte[]> meet(byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
-        CompletableFuture<byte[]> result = new CompletableFuture<>();
+    public CompletableFuture<Met> meet(byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
+        CompletableFuture<Met> result = new CompletableFuture<>();
         EventLoop loop = Transport.archiveLoop();
         loop.execute(() -> {
             try {
@@ -94,7 +93,7 @@ final class GatewayNeeds implements Meeter {
         return result;
     }
 
-    private byte[] finish(List<Need> needs, List<Supply> supplies) {
+    private Met finish(List<Need> needs, List<Supply> supplies) {
         for (int i = 0; i < needs.size(); i++) {
             String outcome = supplies.get(i) instanceof Supply.Failure failure
                     ? failure.name().toLowerCase(Locale.ROOT)
@@ -103,7 +102,7 @@ final class GatewayNeeds implements Meeter {
         }
         ByteBuf out = Unpooled.buffer();
         NeedFrames.writeSupplies(out, supplies);
-        return ByteBufUtil.getBytes(out);
+        return new Met(out.nioBuffer().slice(), supplies.contains(Supply.Failure.DECLINED));
     }
 
     private static String label(Need need) {

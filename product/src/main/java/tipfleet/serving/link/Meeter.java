@@ -1,6 +1,7 @@
 package tipfleet.serving.link;
 
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
 /** Meets the needs that a gateway's calls have at their replicas. The links' event loop calls it, so it never blocks. */
@@ -13,10 +14,17 @@ public interface Meeter {
         }
 
         @Override
-        public CompletableFuture<byte[]> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
+        public CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
             return CompletableFuture.failedFuture(new IllegalStateException("this gateway meets no needs"));
         }
     };
+
+    /**
+     * A round's supplies, encoded.
+     *
+     * @param declinedAny whether some of its needs are left to the replica
+     */
+    record Met(ByteBuffer supplies, boolean declinedAny) {}
 
     /** If not, replicas are told to meet their needs by themselves. Every frame asks. */
     boolean readsArchive();
@@ -24,7 +32,7 @@ public interface Meeter {
     /**
      * Meets one round of one call's needs, as the replica has encoded them.
      *
-     * @return the encoded supplies, on any thread. A failure makes them all unavailable. The link cancels it if the call ends first
+     * @return the supplies, on any thread. A failure makes them all unavailable. The link cancels it if the call ends first
      */
-    CompletableFuture<byte[]> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos);
+    CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos);
 }

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,9 @@ final class LinkedPair implements AutoCloseable, Meeter {
 
         @Override
         public void meeting(boolean underWay) {}
+
+        @Override
+        public void declinedNeeds() {}
 
         @Override
         public void turnedCostly() {}
@@ -109,10 +113,12 @@ final class LinkedPair implements AutoCloseable, Meeter {
     }
 
     @Override
-    public CompletableFuture<byte[]> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
+    public CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
         var meeting = new Meeting(Unpooled.wrappedBuffer(needs), new CompletableFuture<>());
         meetings.add(meeting);
-        return meeting.supplies();
+        CompletableFuture<Met> met = meeting.supplies().thenApply(bytes -> new Met(ByteBuffer.wrap(bytes), false));
+        var _ = met.whenComplete((_, _) -> meeting.supplies().cancel(false));
+        return met;
     }
 
     Sent send() {
