@@ -4,24 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.shard.Cells;
 import tipfleet.serving.gateway.SimulatedFleet.Request;
 
-/** Runs the product's routing, hedging, queues, windows and slots in a {@link SimulatedFleet}. {@code -Dseed=N} gives other runs. */
+/** Runs the product's routing, hedging, queues, windows and slots in a {@link SimulatedFleet}. {@code -Dseeds=N} sets the number of runs. */
+@ParameterizedClass
+@MethodSource("seeds")
 class SimulatedOverloadTest {
-    private static final long SEED = Long.getLong("seed", 0);
-
     /** Of the capacity. Packets and the imports' bursts bring a replica's core to about 85%. */
     private static final double USUAL = 0.6;
+
+    private final long seed;
+
+    SimulatedOverloadTest(long seed) {
+        this.seed = seed;
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 3));
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 6", "1, 90"})
     void threeTimesTheCapacityGetsTimelyAnswersAndPromptRefusalsAndCalmReturns(int zones, int gatewaysEach) {
-        var fleet = new SimulatedFleet(SEED, zones, 8, gatewaysEach);
+        var fleet = new SimulatedFleet(seed, zones, 8, gatewaysEach);
         double capacity = fleet.capacity();
         fleet.run(2, USUAL * capacity);
         long callsBefore = sum(fleet.replicas, replica -> replica.calls);
@@ -42,7 +55,7 @@ class SimulatedOverloadTest {
 
     @Test
     void aFleetThatHasJustStartedKeepsItsCallsInTheirCellsThroughAnOverload() {
-        var fleet = new SimulatedFleet(SEED, 2, 8, 2);
+        var fleet = new SimulatedFleet(seed, 2, 8, 2);
         fleet.replicas.forEach(SimulatedReplica::pause);
         fleet.run(4, 0);
         fleet.replicas.forEach(SimulatedReplica::resume);
@@ -57,7 +70,7 @@ class SimulatedOverloadTest {
 
     @Test
     void noReplicaGetsCallsFromManyMoreThanTwelveOfNinetyGateways() {
-        var fleet = new SimulatedFleet(SEED, 1, 16, 90);
+        var fleet = new SimulatedFleet(seed, 1, 16, 90);
 
         fleet.run(2, 0.3 * fleet.capacity());
 
@@ -73,7 +86,7 @@ class SimulatedOverloadTest {
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 0.3})
     void aSlowReplicaInTenIsLeftWithLessWork(double speed) {
-        var fleet = new SimulatedFleet(SEED, 2, 10, 6);
+        var fleet = new SimulatedFleet(seed, 2, 10, 6);
         double usual = 0.55 * fleet.capacity();
         List<SimulatedReplica> slow = fleet.replicas.subList(0, 2);
         slow.forEach(replica -> replica.speed = speed);
@@ -87,7 +100,7 @@ class SimulatedOverloadTest {
 
     @Test
     void replicasThatTurnFiveTimesSlowerGetOnlyWhatTheyCanAnswer() {
-        var fleet = new SimulatedFleet(SEED, 1, 10, 6);
+        var fleet = new SimulatedFleet(seed, 1, 10, 6);
         double usual = USUAL * fleet.capacity();
         List<SimulatedReplica> slow = fleet.replicas.subList(0, 6);
         fleet.run(2, usual);
@@ -109,7 +122,7 @@ class SimulatedOverloadTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void callsOnTheLinksOfAZoneThatFallsSilentAreAnsweredWithin250Milliseconds(boolean canHedge) {
-        var fleet = new SimulatedFleet(SEED, 3, 8, 6);
+        var fleet = new SimulatedFleet(seed, 3, 8, 6);
         double usual = 0.3 * fleet.capacity();
         fleet.run(2.9, usual);
         List<Request> onLinks = fleet.run(0.1, usual);
@@ -133,7 +146,7 @@ class SimulatedOverloadTest {
     @ParameterizedTest
     @ValueSource(doubles = {1, 0.4})
     void aZoneThatReturnsIsSoonCalmThoughItIsCold(double speed) {
-        var fleet = new SimulatedFleet(SEED, 3, 8, 6);
+        var fleet = new SimulatedFleet(seed, 3, 8, 6);
         double usual = 0.35 * fleet.capacity();
         fleet.run(1, usual);
         fleet.inZone("a").forEach(SimulatedReplica::pause);
@@ -151,7 +164,7 @@ class SimulatedOverloadTest {
 
     @Test
     void callsThatWaitAtASlowReplicaMoveToThoseThatGetRoom() {
-        var fleet = new SimulatedFleet(SEED, 1, 8, 1);
+        var fleet = new SimulatedFleet(seed, 1, 8, 1);
         fleet.run(2.6, 0.3 * fleet.capacity());
         List<Request> burst = fleet.run(0.01, 15 * fleet.capacity());
 
@@ -163,7 +176,7 @@ class SimulatedOverloadTest {
 
     @Test
     void aZoneThatRefusesEverythingCostsFewRetries() {
-        var fleet = new SimulatedFleet(SEED, 3, 8, 6);
+        var fleet = new SimulatedFleet(seed, 3, 8, 6);
         double usual = 0.3 * fleet.capacity();
         fleet.inZone("a").forEach(replica -> replica.damaged = true);
         fleet.run(2, usual);
@@ -179,7 +192,7 @@ class SimulatedOverloadTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void needsThatTheGatewayMeetsSlowlyOrFailsAreNotBroughtToItAgain(boolean fail) {
-        var fleet = new SimulatedFleet(SEED, 2, 8, 2);
+        var fleet = new SimulatedFleet(seed, 2, 8, 2);
         fleet.archiveNanos = 600_000_000;
         fleet.needsFail = fail;
 
@@ -192,7 +205,7 @@ class SimulatedOverloadTest {
 
     @Test
     void aStallIsHedgedButLoadIsNot() {
-        var fleet = new SimulatedFleet(SEED, 2, 8, 6);
+        var fleet = new SimulatedFleet(seed, 2, 8, 6);
         double light = 0.2 * fleet.capacity();
         List<Request> rising = fleet.run(3, light);
         rising.addAll(fleet.run(4, USUAL * fleet.capacity()));
