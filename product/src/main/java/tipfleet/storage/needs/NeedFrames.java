@@ -51,9 +51,6 @@ import tipfleet.storage.search.Supply.Span;
  * Searches, findings and entries are as in {@link SearchFrames}.
  */
 public final class NeedFrames {
-    /** No need takes over 1 KiB. */
-    public static final int LONGEST_NEEDS_BYTES = NeedSource.MOST_NEEDS << 10;
-
     /** A supply that would go past this is declined, so the replica gets it by itself. */
     public static final int LONGEST_SUPPLIES_BYTES = 24 << 20;
 

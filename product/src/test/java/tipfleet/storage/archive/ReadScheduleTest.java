@@ -42,15 +42,6 @@ class ReadScheduleTest {
         store.runFor(2 * SECOND);
         store.measure(5 * SECOND, lookUps, pages);
         long useful = 2L * lookUps.answeredNanos.size() + 26L * pages.answeredNanos.size();
-        System.out.printf(
-                "SIM %d %d: sent %.2f useful %.2f lookups %.3f pages %.3f chore %d%n",
-                processes,
-                limit,
-                store.requests / 5.0 / limit,
-                useful / 5.0 / limit,
-                lookUps.failedShare(),
-                pages.failedShare(),
-                leader.longestChoreNanos / MILLI);
         assertThat(store.requests).isLessThan((long) (1.1 * 5 * limit));
         assertThat(useful).isGreaterThan((long) (0.75 * 5 * limit));
 
@@ -58,14 +49,6 @@ class ReadScheduleTest {
         pages.perSecond /= 3;
         store.runFor(10 * SECOND);
         store.measure(15 * SECOND, lookUps, pages);
-        System.out.printf(
-                "SIM   later lookups %.4f pages %.4f p99 %d %d throttled %d/%d%n",
-                lookUps.failedShare(),
-                pages.failedShare(),
-                lookUps.p99Millis(),
-                pages.p99Millis(),
-                store.throttled,
-                store.requests);
         assertThat(lookUps.failed + pages.failed).isZero();
         assertThat(leader.failedChores).isZero();
         assertThat(leader.longestChoreNanos).isLessThan(2 * SECOND);
@@ -125,9 +108,6 @@ class ReadScheduleTest {
         reads.perSecond = 5000;
         bucket.measure(5 * SECOND, reads);
 
-        System.out.printf(
-                "SIM triple %d %d %d %d%n",
-                reads.failed, reads.p99Millis(), reads.answeredNanos.size(), bucket.requests);
         assertThat(reads.failed).isZero();
         assertThat(reads.p99Millis()).isLessThan(110);
     }

@@ -40,7 +40,6 @@ final class SimulatedBucket {
     double stalls;
 
     long requests;
-    long throttled;
     int underWay;
 
     private record Event(long nanos, long number, Runnable action) {}
@@ -249,7 +248,6 @@ final class SimulatedBucket {
     /** Runs for so long, with the counts of the bucket and those loads at zero first. */
     void measure(long nanos, Load... loads) {
         requests = 0;
-        throttled = 0;
         Stream.of(loads).forEach(Load::resetCounts);
         runFor(nanos);
     }
@@ -265,7 +263,6 @@ final class SimulatedBucket {
         filledNanos = now;
         boolean refused = allowance < 1 || random.nextDouble() < strayThrottles;
         allowance -= refused ? 0 : 1;
-        throttled += refused ? 1 : 0;
         ReadOutcome outcome = refused ? SLOW_DOWN : random.nextDouble() < strayErrors ? BAD_GATEWAY : ANSWERED;
         long wait = random.nextDouble() < stalls
                 ? 5 * SECOND
