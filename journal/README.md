@@ -52,7 +52,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Pushing while posting](pushing-while-posting.md) | A block spreads from its first bytes, which pays for half the pace at the same tip lag. Overlapping a fork's posts lost. |
 | [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
-| [Cheaper blocks](cheaper-blocks.md) | Parity vouches for abandoned blocks, and chunks travel in bursts, for a fifth fewer packets. It has what sealing costs an owner, and designs for cutting runs once. |
+| [Cheaper blocks](cheaper-blocks.md) | Chunks travel in bursts, for a fifth fewer packets. Letting parity vouch for abandoned blocks could lose one, and was undone. It has what sealing costs an owner, and designs for cutting runs once. |
 
 ## Storage
 

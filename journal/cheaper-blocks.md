@@ -1,6 +1,6 @@
 # Cheaper blocks
 
-**Outcome:** replicas no longer read abandoned blocks back, the relay takes a fifth fewer packets, and an owner in a cell of 15 scans a segment once.
+**Outcome:** the relay takes a fifth fewer packets, and an owner in a cell of 15 scans a segment once. Replicas still read abandoned blocks back, since the rule that spared them could lose a block.
 That should take an idle one-core replica from 38% busy and 1,080 packets a second to about 32% and 800. The goal was 27% and 650. Runs are still cut by every owner.
 The estimate is calculated; none of this has run on small machines.
 
@@ -17,6 +17,9 @@ A replica still hashes its own file, to learn which content it has, and checks t
 
 What is given up: a bit that flips between the seal and the deletion is mended from parity by the scrub, as for any sealed block, and not from the replica's file.
 An earlier trial of this rule cut a replica's traffic with the archive from 4.1 and 3.5 MB/s to 0.5 and 0.3, with 10 MB blocks.
+
+**That rule (`ffc0d156`) was undone the same day.** A tester kept a replica down over a seal, and damaged an abandoned tip's object and its parity. The replica returned, trusted the parity's header, and deleted the last good copy. Release 0.8.0 mends the object there.
+A header says that the object was sound once, however long ago. The next thing to try is to trust only a parity that is minutes old by the store's own clock, or a seal that this process saw.
 
 ## The other chores
 

@@ -117,10 +117,6 @@ public final class ProtectedBlocks {
         return bare;
     }
 
-    public boolean hasParity(BlockInfo block) throws IOException {
-        return !parity.covering(List.of(block)).isEmpty();
-    }
-
     /** Those of the blocks that a parity object names. */
     public List<BlockInfo> withParity(List<BlockInfo> some) throws IOException {
         return parity.covering(some).stream()
@@ -135,7 +131,7 @@ public final class ProtectedBlocks {
      */
     public void addSpare(BlockInfo block, Path file) throws IOException {
         try {
-            if (!hasParity(block)) {
+            if (parity.covering(List.of(block)).isEmpty()) {
                 spares.upload(block, file, TIMEOUT);
             }
         } catch (DamagedFileException | NoSuchFileException e) {

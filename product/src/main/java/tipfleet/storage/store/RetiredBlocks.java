@@ -18,7 +18,6 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -27,15 +26,13 @@ import tipfleet.storage.parity.ProtectedBlocks;
 
 /**
  * Served blocks that the store no longer needs, but that the archive may lack: abandoned ones, and those that a restored
- * coordinator has forgotten. Each file waits in {@code kept/} until the archive's copy of that very file has been read back, here or by
- * the replica that wrote its parity.
+ * coordinator has forgotten. Each file waits in {@code kept/} until the archive's copy of that very file has been read back.
  */
 final class RetiredBlocks {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredBlocks.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final StoreFolder folder;
-    private final ObjectStore store;
     private final ArchivedBlocks archive;
     private final ProtectedBlocks protection;
 
@@ -46,7 +43,6 @@ final class RetiredBlocks {
 
     RetiredBlocks(StoreFolder folder, ObjectStore archive) throws IOException {
         this.folder = folder;
-        store = archive;
         this.archive = new ArchivedBlocks(archive);
         protection = new ProtectedBlocks(archive);
         for (Path file : StoreFolder.list(folder.kept())) {
@@ -95,7 +91,13 @@ final class RetiredBlocks {
         }
         Hash hash = Objects.requireNonNull(StoreFolder.hashOf(file));
         try {
-            secure(describe(file, hash), file);
+            BlockInfo block = describe(file, hash);
+            if (!archive.isSound(block, TIMEOUT)) {
+                // Its registered digest is not known any more, so its own checksums must vouch for it.
+                var _ = BlockFile.decode(file, block);
+                archive.replace(block, file, TIMEOUT);
+            }
+            protection.addSpare(block, file);
         } catch (DamagedFileException | NoSuchFileException e) {
             LOG.warn("this replica's copy of block {} is damaged, so it cannot be archived: {}", hash, e.toString());
         }
@@ -105,23 +107,6 @@ final class RetiredBlocks {
             bytes.addAndGet(-Objects.requireNonNullElse(sizes.remove(file), 0L));
         }
         return true;
-    }
-
-    /** Parity proves that the sealer has read this very file back, and outlasts later damage to it. So no other replica reads it again. */
-    private void secure(BlockInfo block, Path file) throws IOException {
-        if (protection.hasParity(block) && isListed(block)) {
-            return;
-        }
-        if (!archive.isSound(block, TIMEOUT)) {
-            // Its registered digest is not known any more, so its own checksums must vouch for it.
-            var _ = BlockFile.decode(file, block);
-            archive.replace(block, file, TIMEOUT);
-        }
-        protection.addSpare(block, file);
-    }
-
-    private boolean isListed(BlockInfo block) throws IOException {
-        return ReadBack.isSound(store, TIMEOUT, () -> archive.has(block, TIMEOUT));
     }
 
     private void count(Path file) throws IOException {

@@ -24,7 +24,6 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.duty.TaskStep;
 import tipfleet.storage.parity.ProtectedBlocks;
 import tipfleet.storage.parity.ScratchFiles;
 import tipfleet.storage.search.HistoryUnavailableException;
@@ -70,41 +69,24 @@ class ArchiveDamageTest {
     }
 
     @Test
-    void aReplicaLetsGoOfAnAbandonedTipThatHasParityWithoutReadingItBack() throws IOException {
-        Path kept = sealWithoutRetiring();
-        long writes = fleet.bucket.writes();
-        fleet.bucket.cutAnswers(key -> key.startsWith("blocks/"));
-
-        retire();
-
-        assertThat(kept).isEmptyDirectory();
-        assertThat(fleet.bucket.writes()).isEqualTo(writes);
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void anAbandonedTipThatIsDamagedBetweenItsSealAndItsRetirementIsMendedWithoutTheReplicasCopy(Damage damage)
-            throws IOException {
-        Path kept = sealWithoutRetiring();
-        inflict(damage, key(fleet.abandoned.getFirst()));
-
-        retire();
-
-        assertThat(kept).isEmptyDirectory();
-        fleet.skippedTasks.remove("collect");
+    void aReplicaThatRetiresAnAbandonedTipLateMendsItThoughADamagedParityNamesIt() throws IOException {
+        uploadWithoutSealing();
+        fleet.skippedTasks.remove("seal");
+        fleet.skippedTasks.add("retire");
         fleet.rest();
-        fleet.rest();
-        assertThat(exported(fleet.abandoned.getFirst())).isEqualTo(fleet.abandoned.getFirst());
-    }
-
-    @Test
-    void anAbandonedTipWhoseParityIsGoneIsReadBackAndMended() throws IOException {
-        sealWithoutRetiring();
-        deleteParityAndSpares();
+        Path kept = StoreFolder.in(fleet.data(ID)).kept();
+        assertThat(kept).isNotEmptyDirectory();
         inflict(Damage.FLIPPED_BIT, key(fleet.abandoned.getFirst()));
+        for (String key : fleet.bucket.keys()) {
+            if (key.startsWith(ArchiveKeys.PARITY)) {
+                inflict(Damage.FLIPPED_BIT, key);
+            }
+        }
 
-        retire();
+        fleet.skippedTasks.remove("retire");
+        fleet.rest();
 
+        assertThat(kept).isEmptyDirectory();
         assertThat(exported(fleet.abandoned.getFirst())).isEqualTo(fleet.abandoned.getFirst());
     }
 
@@ -445,23 +427,6 @@ class ArchiveDamageTest {
         fleet.skippedTasks.addAll(List.of("seal", "collect"));
         fleet.grow(30);
         fleet.rest();
-    }
-
-    /** Returns the folder in which the sealed abandoned tips wait. */
-    private Path sealWithoutRetiring() throws IOException {
-        uploadWithoutSealing();
-        fleet.skippedTasks.remove("seal");
-        fleet.skippedTasks.add("retire");
-        fleet.rest();
-        Path kept = StoreFolder.in(fleet.data(ID)).kept();
-        assertThat(kept).isNotEmptyDirectory();
-        return kept;
-    }
-
-    private void retire() throws IOException {
-        for (Upkeep.Task task : fleet.stores.get(ID).upkeep().tasks()) {
-            while (task.name().equals("retire") && task.step() == TaskStep.WORKED) {}
-        }
     }
 
     private Block exported(Block block) throws IOException {
