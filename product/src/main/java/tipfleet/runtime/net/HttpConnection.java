@@ -193,6 +193,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 siblings.review(this);
             }
         }
+        siblings.answered(address, head.status().codeClass() == HttpStatusClass.SERVER_ERROR);
         exchange.finish(head);
     }
 

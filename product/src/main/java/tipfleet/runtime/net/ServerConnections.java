@@ -20,10 +20,14 @@ final class ServerConnections {
     /** An address that is silent for so long is left for the next. The last one has all the time that is left. */
     private static final int SILENCE_MILLIS = 1000;
 
+    /** One error may be stray. After two, a request's third and last try goes elsewhere. */
+    private static final int ERRORS_UNTIL_DOUBT = 2;
+
     /** The open connections to one address. */
     private static final class AtAddress {
         final Deque<HttpConnection> idle = new ArrayDeque<>();
         int count;
+        int errorsInARow;
 
         int busy() {
             return count - idle.size();
@@ -108,6 +112,17 @@ final class ServerConnections {
             at.idle.remove(connection);
             return --at.count == 0 ? null : at;
         });
+    }
+
+    /** An address that keeps answering with 5xx is left as a silent one is. It would otherwise have the fewest requests under way, and get most. */
+    void answered(InetAddress address, boolean serverError) {
+        AtAddress at = open.get(address);
+        if (at != null) {
+            at.errorsInARow = serverError ? at.errorsInARow + 1 : 0;
+            if (at.errorsInARow >= ERRORS_UNTIL_DOUBT) {
+                silent(address);
+            }
+        }
     }
 
     /** The address has left a request unanswered. Its idle connections would each cost another, so they go if there is an alternative. */

@@ -46,6 +46,7 @@ class HttpConnectionsTest {
     private volatile List<InetAddress> listed = List.of(FIRST, SECOND);
     private volatile CountDownLatch resolver = new CountDownLatch(0);
     private final Semaphore held = new Semaphore(0);
+    private volatile List<InetAddress> failing = List.of();
     private int port;
 
     @AfterEach
@@ -95,6 +96,21 @@ class HttpConnectionsTest {
         await().atMost(TIMEOUT)
                 .ignoreException(HttpTimeoutException.class)
                 .until(() -> ask(client, "/", Duration.ofMillis(500)).equals(SECOND));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anAddressThatKeepsAnsweringWithErrorsIsLeftBeforeTheThirdTry(Spread spread) throws Exception {
+        serve(FIRST);
+        serve(SECOND);
+        HttpConnections client = client(spread, Duration.ofHours(1));
+        InetAddress used = ask(client, "/", TIMEOUT);
+
+        failing = List.of(used);
+
+        assertThat(List.of(ask(client, "/", TIMEOUT), ask(client, "/", TIMEOUT)))
+                .containsOnly(used);
+        assertThat(answerers(client, "/")).doesNotContain(used);
     }
 
     @Test
@@ -197,7 +213,7 @@ class HttpConnectionsTest {
             }
             held.acquireUninterruptibly(call.getRequestURI().getPath().equals("/held") ? 1 : 0);
             byte[] body = address.getHostAddress().getBytes(UTF_8);
-            call.sendResponseHeaders(200, body.length);
+            call.sendResponseHeaders(failing.contains(address) ? 502 : 200, body.length);
             call.getResponseBody().write(body);
             call.close();
         });
