@@ -2,6 +2,7 @@ package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +64,41 @@ class ImportIT {
                 fleet.publish(tip);
             }
             assertRight(fleet, tip);
+        }
+    }
+
+    @Test
+    void fleetsThatAreFoundedOnCopiesOfOneImportDoNotTakeEachOthersTokensForTheirOwn() throws Exception {
+        List<Block> blocks = chain(20);
+        Path archive = importedArchive(Files.write(
+                folder.resolve("blocks"), blocks.stream().map(Block::toString).toList()));
+        Path copy = folder.resolve("copy");
+        try (Stream<Path> paths = Files.walk(archive)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(archive.relativize(path)));
+            }
+        }
+        try (UpFleet east = smallFleet("east", archive);
+                UpFleet west = smallFleet("west", copy)) {
+            Block tip = ledger.after(blocks.getLast());
+            east.publishAndAwaitTip(tip);
+            awaitTip(east, tip);
+            awaitTip(west, blocks.getLast());
+            String token = east.query("replica-0", "/v1/tip").header("Ledger-Token");
+
+            Http reply = UpFleet.eventually(
+                    () -> Http.send(HttpRequest.newBuilder(west.url("replica-0").resolve("/v1/tip"))
+                            .header("Ledger-After", token)),
+                    any -> any.status() != 503 || any.text().contains("ahead_of_tip"));
+
+            assertThat(reply.text()).contains("ahead_of_tip");
+            assertThat(token).as("a token names its fleet too").isNotEqualTo(tip.height() + ":" + tip.hash());
+
+            east.stop();
+            east.up();
+            awaitTip(east, tip);
+            assertThat(east.query("replica-0", "/v1/tip").header("Ledger-Token"))
+                    .isEqualTo(token);
         }
     }
 
@@ -173,13 +209,28 @@ class ImportIT {
     }
 
     private UpFleet importedFleet(int replicas, Path... files) throws Exception {
+        return new UpFleet(
+                folder.resolve("imported"),
+                "--archive",
+                importedArchive(files),
+                "--replicas",
+                replicas,
+                "--ledger",
+                "none");
+    }
+
+    private UpFleet smallFleet(String name, Path archive) throws Exception {
+        return new UpFleet(
+                folder.resolve(name), "--archive", archive, "--replicas", 1, "--coordinators", 1, "--ledger", "none");
+    }
+
+    private Path importedArchive(Path... files) throws Exception {
         Path archive = folder.resolve("archive");
         Launcher.Result result =
                 Launcher.run(Stream.concat(Stream.of("import", "--trust-marks", "--archive", archive), Stream.of(files))
                         .toArray());
         assertThat(result.status()).as(result.err()).isZero();
-        return new UpFleet(
-                folder.resolve("imported"), "--archive", archive, "--replicas", replicas, "--ledger", "none");
+        return archive;
     }
 
     private void assertSameBytes(UpFleet one, UpFleet other, Block tip) {

@@ -50,7 +50,8 @@ final class BoundRise {
             try {
                 // The marker shuts older nodes out of the archive, so one that has come back meanwhile stops it.
                 if (host.commonLevel() >= rise.level()) {
-                    log.accept(new Command.RaiseLevel(rise.term(), rise.level(), binding.bind(host.chain())));
+                    log.accept(
+                            new Command.RaiseLevel(rise.term(), rise.level(), binding.bind(host.chain()), rise.salt()));
                     return;
                 }
             } catch (RejectedExecutionException e) {

@@ -38,6 +38,7 @@ import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.DeadlineTimer;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.storage.archive.Archive;
@@ -317,10 +318,19 @@ final class CoordinatorHost implements Replication.Listener {
             if (command instanceof Command.RaiseLevel rise
                     && rise.level() >= FeatureLevel.THREE
                     && coordinator.level() < FeatureLevel.THREE) {
-                boundRise.propose(rise, step -> replication.propose(term, step));
+                boundRise.propose(
+                        new Command.RaiseLevel(rise.term(), rise.level(), null, drawSalt()),
+                        step -> replication.propose(term, step));
+            } else if (command instanceof Command.BeginTerm begin) {
+                replication.propose(term, new Command.BeginTerm(begin.term(), drawSalt()));
             } else {
                 replication.propose(term, command);
             }
+        }
+
+        /** A {@link Chain#salt}, which is never 0. It is drawn here, since the protocol's own code must be repeatable. */
+        private long drawSalt() {
+            return FleetId.random().bits();
         }
 
         @Override

@@ -43,9 +43,9 @@ public sealed interface ChainEvent {
     record BranchExtended(List<BlockInfo> blocks, List<Finality> marks) implements RewindStep {}
 
     /** The fleet has reached this {@link FeatureLevel}. */
-    record LevelRaised(int level, ImportedPast.@Nullable Import oldImports) implements ChainEvent {
+    record LevelRaised(int level, ImportedPast.@Nullable Import oldImports, long salt) implements ChainEvent {
         public LevelRaised(int level) {
-            this(level, null);
+            this(level, null, 0);
         }
     }
 

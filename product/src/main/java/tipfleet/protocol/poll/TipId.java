@@ -2,7 +2,6 @@ package tipfleet.protocol.poll;
 
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 
@@ -37,10 +36,13 @@ public record TipId(long generation, long epoch, long height, Hash hash, long is
         return new TipId(generation, 0, -1, NO_BLOCK);
     }
 
-    /** This tip as the nodes of that fleet tell polls of it. A node of an earlier release names no issuer, and must still agree with them. */
+    /**
+     * This tip as the nodes of that fleet tell polls of it. The id alone cannot name a fleet, so there is no issuer until the chain has a
+     * salt. By then no node of an earlier release is left, which would name none and so disagree.
+     */
     public TipId issuedBy(long fleet, Chain chain) {
         long restore = chain.restores().isEmpty() ? 0 : chain.restores().getLast();
-        return chain.level() < FeatureLevel.THREE ? this : new TipId(generation, epoch, height, hash, fleet ^ restore);
+        return chain.salt() == 0 ? this : new TipId(generation, epoch, height, hash, fleet ^ chain.salt() ^ restore);
     }
 
     public boolean isRewinding() {
