@@ -91,3 +91,7 @@ With calls admitted to the archive only while it has time for them, and no hedge
 
 45 replicas now carry the loss. Do 400, when a cell has 44 replicas and six loaded links to each, a block passes more relays, and a gateway takes 15,000 requests/s? And what breaks first when the zone returns with empty disks?
 No smaller fleet has those cells and trees. Release 0.8.0 was not run at this size, since [a build shortly before it](zone-loss-on-machines.md#400-replicas-no) and the 45 replicas above had already shown where it fails.
+
+## The question after it
+
+At the peak the tunnels of the clients' and gateways' hosts were full, at about one core each, whatever the host's size. With twice the clients and 60 gateways in front of the same warm replicas, does the fleet carry the loss?
