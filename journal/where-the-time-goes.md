@@ -87,6 +87,24 @@ Calls that waited for needs had left their windows, and nothing had replaced the
 
 With calls admitted to the archive only while it has time for them, and no hedge or retry of a gateway's own needs, does the same fleet carry the peak and the loss? The collapse was fixed in a simulation, and only real hosts have shown it.
 
+## The new path, second try: 45 replicas carry the loss
+
+This is one run of `1cf8343b`, with ten hosts for the archive. No request failed, and none of 8.8 million answers was wrong or older. P1 to P4 held. It took 32 core-hours.
+**By the rule it is void:** one client and three hosts of the archive lost 16 to 33% of their time in some period, though none was over 48% busy. That can only have made the waits longer.
+
+| | Usual load | Peak | **The 10 s of the loss** | Zone away | It returns | Usual again |
+| --- | --- | --- | --- | --- | --- | --- |
+| A request's wait, p50; p99, ms | 8; 121 | 10; 122 | **13; 150** | 11; 115 | 10; 117 | 7; 97 |
+| From a post until half; 90%; all hold the median block, s | 1.61; 1.72; 2.23 | 1.84; 1.95; 2.32 | 1.81; 1.99; 2.20 | 1.62; 1.66; 1.69 | 1.61; 1.77; 1.97 | 1.95; 2.02; 2.08 |
+| A surviving replica's host, busy: median; busiest | 44; 77% | 67; 91% | 66; 99% | 62; 90% | 57; 83% | 58; 82% |
+| Its packets a second | 1,620 | 1,750 | 1,670 | 1,720 | 1,820 | 1,960 |
+| A gateway's reads of the archive, a second | 970 | 2,050 | 3,050 | 2,890 | 1,940 | 1,130 |
+
+The returning replicas held the newest block after 10 s (half) and 12 s (90% and all). In the loss the two busiest hosts answered 240 and 370 calls a second, of a mean of about 900, so work does move off slow ones.
+
+Many changes went in together, so this run does not say what each gained. The archive never filled, so it does not test the new admission either: its hosts were 16% busy at the peak, against 86% before, and cheaper layouts in the computed archive may be most of that.
+The checker calls SERVICE broken only because no client asked the returned replicas directly.
+
 ## The question at full size
 
 45 replicas now carry the loss. Do 400, when a cell has 44 replicas and six loaded links to each, a block passes more relays, and a gateway takes 15,000 requests/s? And what breaks first when the zone returns with empty disks?
@@ -95,3 +113,78 @@ No smaller fleet has those cells and trees. Release 0.8.0 was not run at this si
 ## The question after it
 
 At the peak the tunnels of the clients' and gateways' hosts were full, at about one core each, whatever the host's size. With twice the clients and 60 gateways in front of the same warm replicas, does the fleet carry the loss?
+
+No more than 500 machines were to be had, so that question is open. We asked the next smaller one of the same fleet instead: does it carry two thirds of the load, which those hosts' tunnels can?
+
+## 400 replicas: the hosts in front run out of packets
+
+Both runs are of `1cf8343b`, on one fleet: 400 replicas in three zones, 36 gateways and 12 clients of eight cores, and 40 hosts for the archive, at a steady 25 ms. The leader's zone was paused.
+None of 102 million answers was wrong or older. Together they took 387 core-hours, over half of it before the first request. **Both are void,** since up to three clients' hosts and several of the archive's lost over 15% of their time.
+
+### At 180,000 and 360,000 requests/s
+
+The fleet carries the usual load, which it never did before. It collapsed within seconds of the peak, before any fault, so we ended the run before the return with empty disks.
+
+| | Usual load | Peak | **The 10 s of the loss** | Zone away | It returns | Usual again |
+| --- | --- | --- | --- | --- | --- | --- |
+| Failed | none | 28% | **56%** | 48% | 40% | 5.6% |
+| A request's wait, p50; p99 | 12; 120 ms | 2.6 s; infinite | infinite | 2.1 s; infinite | 4.0 s; infinite | 29 ms; infinite |
+| From a post until half of the replicas hold the median block | 1.52 s | 1.77 s | 1.87 s | 1.40 s | 1.66 s | 2.97 s |
+| Until 90% do | 1.55 s | 1.83 s | 1.97 s | 1.46 s | 9.6 s | 2.99 s |
+| Until all do | 6.8 s | 6.4 s | 7.2 s | 5.0 s | 30 s | 14 s |
+| Tip lag, p50 | 0.62 s | 0.57 s | 1.05 s | 0.74 s | 0.72 s | 0.44 s |
+| A surviving replica's host, busy: median; 90%; busiest | 59; 70; 82% | 80; 86; 97% | 78; 94; 100% | 72; 79; 100% | 83; 88; 100% | 67; 74; 98% |
+| Computing: Java | 19% | 29% | 30% | 31% | 33% | 21% |
+| The kernel, for Java's sockets and files | 10% | 14% | 14% | 11% | 11% | 10% |
+| Sending: the tunnel and interrupts | 28% | 29% | 29% | 27% | 30% | 32% |
+| Stolen by the hypervisor | 4% | 8% | 8% | 5% | 10% | 5% |
+| Idle, waiting for calls and blocks | 40% | 20% | 20% | 27% | 17% | 33% |
+| Some thread waits for the disk | 3% | 4% | 4% | 3% | 3% | 3% |
+| Packets a second: a replica | 1,870 | 1,790 | 1,740 | 1,660 | 1,990 | 1,930 |
+| A gateway | 29,800 | 58,300 | 64,700 | 68,400 | 60,200 | 37,600 |
+| A client | 34,900 | 102,000 | 85,800 | 83,100 | 103,000 | 53,800 |
+| A gateway's host, busy: median | 39% | 52% | 50% | 54% | 53% | 43% |
+
+The returning replicas held the newest block after 33 s (half), 35 s (90%) and 71 s (all). P3 broke, with about 3,500 waits of over 2 s. P4 held.
+
+**The replicas waited, and the hosts in front were the limit.** Each host's tunnel is one thread. While the zone was away it took 85 to 94% of a core on the gateways that we looked at, and 61 to 97% on clients, with about half of each host idle.
+So such a host moves about 60,000 packets a second, whatever its cores. We had sized these hosts by their cores, and the rule for void runs looks only at those too.
+Gateways refused almost nothing, since the queue was in front of them. Clients then asked again and opened new connections, which added packets.
+
+The product's part in this is a gateway's 6 packets for each request at the usual load: 2.4 with the client, 2.5 on links, 0.6 for polls and 0.4 with the archive. A gateway had links to 260 replicas, and its link packets were twice those of the small fleet.
+
+**The last to hold a block** were mostly a few slow hosts, such as one that answered 60 to 160 calls a second when full. The tip does not wait for them. At the usual load the last differed from block to block, as the plan's import stalls of 5 s would have it.
+
+### At 120,000 and 240,000 requests/s
+
+| | Peak | **The 10 s of the loss** | Zone away | The 20 s after it returns | The next 20 s |
+| --- | --- | --- | --- | --- | --- |
+| Failed | none | **none** | none | none | **20%** |
+| A request's wait, p50; p99, ms | 18; 146 | **29; 289** | 24; 209 | 37; 444 | infinite |
+| Tip lag, p50 | 0.81 s | 0.90 s | 0.78 s | 0.88 s | |
+
+While the zone was away, a surviving replica's host was 68% busy at the median, with 1,940 packets a second, and a gateway moved 45,000.
+
+**The return collapsed, and we do not know why.** It began about 20 s after the zone came back, around a fork, and broke P3 with 1,280 waits. Over that period a survivor ran three times the rounds for histories, and a gateway made 4,200 searches at owners a second in place of 1,700, and 890 needs of blocks in place of 190.
+So calls had left their owners, which is more work just when hosts are full. Tunnels between some replicas were also reported broken soon afterwards, which may be cause or effect.
+
+Two flaws of the rig showed. The clients began 14 s late, and the report counts its ranges from their first second, so these ranges were moved by hand; the first reading, 198 ms, had missed the loss.
+And `collect` rewrites a node's log, so a second run on the same fleet has no logs, and no figures for blocks.
+
+## What stands in the way
+
+| | Measured | Limit |
+| --- | --- | --- |
+| The p99 in the loss, at 360,000 requests/s on 400 | infinite | 55 to 305 ms |
+| The same at 240,000 | 289 ms | |
+| The same on 45 replicas, at the full rate for each | 150 ms | |
+| A replica's rate with none failed | 1,350 requests/s at 62 to 66% busy; more was not tried | 5,000 |
+| From a post until 90% hold the block | 1.5 to 2.0 s | 1.1 s |
+
+1. **A gateway's packets.** With 500 machines, 400 replicas leave about 45 gateways, 20 clients and 22 hosts for the archive. A surviving gateway then takes 12,000 requests/s, and moved 45,000 packets at 10,000. Fewer frames on links and fewer polls are the levers. Fewer replicas would leave more hosts for the front.
+2. **A zone's return,** above. It takes over 30 s at this size, and tipped a fleet that had carried the loss.
+3. **Calm waits.** A p99 of 100 to 120 ms is twice the two reads of the archive that explain it.
+4. **The rig** should void a run whose hosts' tunnels are full, and count ranges from the plan's start.
+
+Not yet run on real hosts: a real bucket's habits, a ledger with logs, a large merge, a cut by the network in place of a pause, a return with empty disks, and a full archive under the new admission.
+All three runs of the new path's second build still let parity vouch for abandoned blocks, [which was then undone](cheaper-blocks.md#abandoned-blocks), so replicas now read more after each seal than they did there.
