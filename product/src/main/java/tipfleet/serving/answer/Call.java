@@ -17,11 +17,28 @@ import tipfleet.serving.rpc.SmallCall;
  * @param position where a response of several {@link tipfleet.serving.api.Turn}s stands, and otherwise empty
  * @param body empty except for JSON-RPC and posted forms
  * @param client whose share of a {@link tipfleet.runtime.net.FairBudget} it takes
+ * @param trace stays on this machine
  */
 public record Call(
-        Route.Gated route, String target, String position, Bytes body, InetAddress client, CallDeadline deadline) {
+        Route.Gated route,
+        String target,
+        String position,
+        Bytes body,
+        InetAddress client,
+        CallDeadline deadline,
+        CallTrace trace) {
     /** No client's target has a space in it. */
     private static final String HAS_PASSED = "passed ";
+
+    /** One that nobody traces. */
+    public Call(
+            Route.Gated route, String target, String position, Bytes body, InetAddress client, CallDeadline deadline) {
+        this(route, target, position, body, client, deadline, CallTrace.NONE);
+    }
+
+    public Call tracedBy(CallTrace tracer) {
+        return new Call(route, target, position, body, client, deadline, tracer);
+    }
 
     public static Call hasPassed(BlockName block, InetAddress client, CallDeadline deadline) {
         return new Call(new Route.HasPassed(block), HAS_PASSED + block, "", Bytes.EMPTY, client, deadline);
@@ -36,9 +53,9 @@ public record Call(
         return new Call(SmallCall.route(body), "/rpc", position, Bytes.wrap(body), client, deadline);
     }
 
-    /** One that is made for this call, and so has its client and its deadline. */
+    /** One that is made for this call, and so has its client, its deadline and its trace. */
     public Call innerRpc(byte[] innerBody, String innerPosition) {
-        return rpc(innerBody, innerPosition, client, deadline);
+        return rpc(innerBody, innerPosition, client, deadline).tracedBy(trace);
     }
 
     /** What a whole request asks for. A gateway and its replica each find it in this way. */

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallTrace.Wait;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.link.CallLink;
 
@@ -111,6 +112,7 @@ final class CallAttempt implements CallLink.Caller {
 
     @Override
     public void waitsElsewhere() {
+        call.waitsFor(Wait.ARCHIVE);
         timeFirstReply();
     }
 
@@ -119,11 +121,13 @@ final class CallAttempt implements CallLink.Caller {
         usedMeeter = true;
         keptSinceNanos = forwarder.nowNanos();
         meeting = underWay;
+        call.waitsFor(underWay ? Wait.ARCHIVE : Wait.REPLICA);
     }
 
     @Override
     public void declinedNeeds() {
         usedMeeter = false;
+        call.waitsFor(Wait.ARCHIVE);
     }
 
     @Override

@@ -90,8 +90,9 @@ final class SplitRequest {
         }
     }
 
-    boolean has(Destination destination) {
-        return steps.stream().anyMatch(step -> step.destination() == destination);
+    int count(Destination destination) {
+        return (int)
+                steps.stream().filter(step -> step.destination() == destination).count();
     }
 
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {

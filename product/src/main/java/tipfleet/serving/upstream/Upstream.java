@@ -20,6 +20,7 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.CallTrace.Wait;
 import tipfleet.serving.answer.Loops;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
@@ -131,16 +132,19 @@ public final class Upstream implements AutoCloseable {
         /** Does the waiting, and returns what is left for the loop to do. */
         private Runnable outcome(Call call, Recipient recipient) {
             SplitRequest request = new SplitRequest(Request.parse(call.body().array()));
-            boolean needsNode = request.has(Destination.PINNED) || request.has(Destination.PASSED);
+            int nodeCalls = request.count(Destination.PINNED) + request.count(Destination.PASSED);
+            boolean needsNode = nodeCalls > 0;
             // A node that hangs must not take away what the replicas can answer.
             Runnable without = needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
-            if (!(needsNode || request.has(Destination.LOCAL_OR_POOL)) || !slots.tryTake(call.client(), 1)) {
+            if (!(needsNode || request.count(Destination.LOCAL_OR_POOL) > 0) || !slots.tryTake(call.client(), 1)) {
                 return without;
             }
             try (RequestMemory memory = new RequestMemory(keptBytes, call.client())) {
                 if (!memory.tryKeepParsed(call.body().array())) {
                     return without;
                 }
+                call.trace().callsNode(nodeCalls);
+                call.trace().waitsFor(Wait.UPSTREAM);
                 Merged merged = request.answer(
                         (batch, position) -> post(call.innerRpc(batch, position), recipient, memory),
                         new NodeCalls(
@@ -171,7 +175,9 @@ public final class Upstream implements AutoCloseable {
             }
             AwaitedAnswer awaited = new AwaitedAnswer(memory, client);
             onLoop(() -> replicas.answer(batch, awaited));
-            return awaited.get();
+            ReplicaReplies replies = awaited.get();
+            batch.trace().waitsFor(Wait.UPSTREAM);
+            return replies;
         }
 
         private void onLoop(Runnable task) {

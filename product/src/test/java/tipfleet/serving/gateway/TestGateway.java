@@ -174,7 +174,8 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                         call.position(),
                         call.body(),
                         call.client(),
-                        CallDeadline.since(clock.getAsLong()));
+                        CallDeadline.since(clock.getAsLong()),
+                        call.trace());
             }
             return method.invoke(replicas, arguments);
         };

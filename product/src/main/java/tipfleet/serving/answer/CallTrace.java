@@ -1,0 +1,31 @@
+package tipfleet.serving.answer;
+
+/**
+ * Hears what a client's request waits for and uses on its way through a gateway. It decides nothing, so pure code may tell it. Whichever thread
+ * has the call tells it, one at a time.
+ */
+public interface CallTrace {
+    CallTrace NONE = new CallTrace() {};
+
+    /** A call waits for one of these at a time. The proof of the tip travels beside them. */
+    enum Wait {
+        NOTHING,
+        /** For room at a replica, or for its answer. */
+        REPLICA,
+        /** For old history, from the archive or the replicas that own it. */
+        ARCHIVE,
+        UPSTREAM
+    }
+
+    default void awaitsProof() {}
+
+    default void proved() {}
+
+    /** Ends the last wait, and begins this one. */
+    default void waitsFor(Wait wait) {}
+
+    default void asked(String replicaId) {}
+
+    /** So many of its JSON-RPC calls are about to go to the upstream node. */
+    default void callsNode(int calls) {}
+}
