@@ -16,7 +16,9 @@ Two options were rejected by reasoning, and not built.
 - Letting `head=later` make a known block provisional. A late repeat would have stopped queries, and returns and deep forks would have needed a second mechanism.
 - Refusing for every reported or refused fork. An old file, or a stray post of a deep block, would have stopped queries.
 
-**Left.** A `publish` that has not moved the head yet cannot tell a return from a replay, so it reports none.
+**A second case.** A `publish` that had not moved the head yet could not tell a return from a replay, so it reported none. It need not tell: a report moves nothing, and only ends in a refusal if the head stands for 30 s.
+So any pipe that rests on a block which the fleet has left now reports it, whether or not it has passed the head. A slow replay withdraws the report at its next block on the head's branch, since it may need minutes to reach the head.
+The cost is that an old file which is piped slowly, and ends on an abandoned block, stops a quiet ledger's queries until its next block. `aPipeThatBeginsWithAReturnReportsItWhenItRestsAndFollowsItWhenToldAgain` has the case.
 
 **Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
 and `CoordinatorTest.aReportedBranchThatNobodyEndsIsRefusedFromLevelThreeUntilTheLedgerIsFound`. `PostRulesModel` lets a publisher report a fork and rest, and the rules hold in its 1,501,394 states.

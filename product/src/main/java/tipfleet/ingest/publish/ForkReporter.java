@@ -22,8 +22,8 @@ final class ForkReporter {
     private volatile @Nullable BlockHeader newest;
     private @Nullable ForkReport seen;
 
-    /** The head that an unended branch was last reported to replace. */
-    private volatile @Nullable Hash rivalled;
+    /** The last report of an unended branch. */
+    private volatile @Nullable ForkReport unended;
 
     /** The last branch of new blocks that was reported. It belongs to the stream's thread. */
     private @Nullable ForkReport newRival;
@@ -43,6 +43,12 @@ final class ForkReporter {
         newest = block;
     }
 
+    /** The stream stands on a block that the fleet has left. That may be a replay, so it is reported only if the stream rests there. */
+    void standsOnLeft(BlockHeader block, Hash head) {
+        begun = new ForkReport(head, block.height(), block.hash(), block.parent(), true, null, null);
+        newest = block;
+    }
+
     /** Reports a fork of new blocks without waiting for a round. That is done once for each fork, unless it is asked for {@code again}. */
     void reportNew(boolean again) throws InterruptedException {
         ForkReport fork = begun;
@@ -53,17 +59,37 @@ final class ForkReporter {
     }
 
     boolean hasReportedRivalOf(Hash head) {
-        return head.equals(rivalled);
+        ForkReport last = unended;
+        return last != null && last.head().equals(head);
+    }
+
+    /** The head that this block was last reported to replace, as the newest of its branch. */
+    @Nullable
+    Hash headRivalledBy(Hash block) {
+        ForkReport last = unended;
+        return last != null && last.newest() != null && last.newest().hash().equals(block) ? last.head() : null;
     }
 
     boolean hasReportedNewRivalOf(Hash head) {
         return newRival != null && newRival.head().equals(head);
     }
 
+    /** The stream has gone on to the head's branch, so a return that it reported was only part of a replay. Its next block tries again. */
+    void withdrawReturn(Hash head) throws InterruptedException {
+        if (hasReportedRivalOf(head) && !hasReportedNewRivalOf(head)) {
+            try {
+                client.withNoPatience().reportHead(head, false);
+                ends();
+            } catch (IOException e) {
+                LOG.debug("cannot withdraw the report of a return: {}", e.getMessage());
+            }
+        }
+    }
+
     /** The stream is about to say where the ledger stands, which replaces its reports. */
     void ends() {
         newest = null;
-        rivalled = null;
+        unended = null;
         newRival = null;
     }
 
@@ -83,8 +109,8 @@ final class ForkReporter {
         try {
             if (fork != null) {
                 if (last != null) {
-                    rivalled = fork.head();
                     fork = fork.reaching(last);
+                    unended = fork;
                 }
                 FeedClient once = client.withNoPatience();
                 once.reportFork(fork.inTurn(once.ledger().turn()));

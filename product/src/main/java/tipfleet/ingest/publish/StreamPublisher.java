@@ -89,7 +89,13 @@ public final class StreamPublisher implements AutoCloseable {
 
     private @Nullable Hash lineEnd;
     private boolean mayPause;
-    private boolean hasMovedHead;
+
+    /** Whether the stream is known to be no replay, as when it has moved the head. */
+    private boolean isLive;
+
+    /** The head, if the fleet has left the stream's newest block for it and has not been asked to return. */
+    private @Nullable Hash leftFor;
+
     private boolean endsStaged;
     private BlockJson.@Nullable Exported newest;
     private byte[] lastJson = new byte[0];
@@ -124,11 +130,24 @@ public final class StreamPublisher implements AutoCloseable {
         leaveBranchUnlessExtendedBy(ready.getFirst());
         newest = ready.getFirst();
         forks.setWanted(asksForHead(newest, ready.listIterator(1)));
-        advance(ready.getFirst());
-        if (!holdsBlockBack() && !endsStaged) {
+        noteConfirmedReturn(newest);
+        leftFor = null;
+        advance(newest);
+        if (mayPause && leftFor != null && !endsStaged) {
+            forks.standsOnLeft(newest.block().header(), leftFor);
+        } else if (!holdsBlockBack() && !endsStaged) {
             forks.waitsFor(null);
         } else if (mayPause) {
             reportUnended(false);
+        }
+    }
+
+    /** A stream that has rested on a block, and then names it again as the head, is no replay. */
+    private void noteConfirmedReturn(BlockJson.Exported next) {
+        Hash head = forks.headRivalledBy(next.block().hash());
+        if (head != null && Boolean.TRUE.equals(next.head())) {
+            pass(head);
+            isLive = true;
         }
     }
 
@@ -199,8 +218,8 @@ public final class StreamPublisher implements AutoCloseable {
             return;
         }
         BlockHeader head = last.branch().seen().head();
-        // Until a stream has moved the head it may be a replay, whose next block leaves this rival again.
-        boolean ends = Boolean.TRUE.equals(next.head()) && (hasMovedHead || !last.spent());
+        // The next block of a replay leaves this rival again.
+        boolean ends = Boolean.TRUE.equals(next.head()) && (isLive || !last.spent());
         if (last.header().equals(head)) {
             // The stream is back from a branch that it reported. A bare repeat of the head does not outweigh new
             // blocks.
@@ -211,6 +230,8 @@ public final class StreamPublisher implements AutoCloseable {
             stageHeld(last);
         } else if (ends || head == null || (head.hash().equals(last.header().parent()) && !last.spent())) {
             finishBranch();
+        } else if (last.spent() && !isLive && !last.header().equals(head)) {
+            leftFor = head.hash();
         }
     }
 
@@ -233,7 +254,7 @@ public final class StreamPublisher implements AutoCloseable {
      */
     private void reportUnended(boolean isLeft) throws InterruptedException {
         BlockHeader last = deep != null ? deep.newest() : held == null ? null : held.header();
-        if (last == null || endsStaged || (held != null && held.spent() && !hasMovedHead)) {
+        if (last == null || endsStaged || (held != null && held.spent() && !isLive)) {
             forks.standsOn(null);
             return;
         }
@@ -309,7 +330,7 @@ public final class StreamPublisher implements AutoCloseable {
             receipts.accept(new Receipt(block.height(), block.hash(), Receipt.Status.ACCEPTED, null));
         }
         endsStaged = false;
-        hasMovedHead = true;
+        isLive = true;
         return line.size();
     }
 
@@ -390,6 +411,12 @@ public final class StreamPublisher implements AutoCloseable {
             if (receipt.status() == Receipt.Status.ABANDONED) {
                 addBounded(unserved, block.hash(), Chain.MAX_DEAD_BLOCKS);
             }
+            BlockHeader head = ledger.head();
+            if (head != null && (receipt.status() == Receipt.Status.ABANDONED || ledger.hasLeft(block.header()))) {
+                leftFor = head.hash();
+            } else if (head != null && !isLive && receipt.status() != Receipt.Status.STAGED) {
+                forks.withdrawReturn(head.hash());
+            }
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);
                 return;
@@ -402,10 +429,10 @@ public final class StreamPublisher implements AutoCloseable {
                 new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks));
     }
 
-    /** The feed knows whether a block that the view lacks is only an old one. Until a stream has moved the head it may be a replay. */
+    /** The feed knows whether a block that the view lacks is only an old one. */
     private @Nullable ForkReport forkBegunBy(BlockHeader block, LedgerView ledger) {
         BlockHeader head = ledger.head();
-        boolean returns = hasMovedHead && ledger.blocks().contains(block) && isReturn(block, ledger);
+        boolean returns = isLive && isReturn(block, ledger);
         return head == null || head.hash().equals(block.parent()) || head.equals(block)
                 ? null
                 : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns, null, null);
@@ -520,7 +547,7 @@ public final class StreamPublisher implements AutoCloseable {
         } else if (deep != null) {
             DeepStream branch = deep;
             deep = null;
-            hasMovedHead = true;
+            isLive = true;
             try {
                 branch.finish();
             } catch (RefusedException e) {
@@ -560,7 +587,7 @@ public final class StreamPublisher implements AutoCloseable {
                     last.spent() && seen.head() != null
                             ? post(last, PostTerms.returning(seen.head().hash(), seen.headOrder()))
                             : last.branch().poster().finish(placement -> post(last, placement)));
-            hasMovedHead = true;
+            isLive = true;
         } catch (RefusedException e) {
             if (!canRewind(last, e)) {
                 throw e;
@@ -641,12 +668,10 @@ public final class StreamPublisher implements AutoCloseable {
                 json, new PostQuery(placement.with(own.inheriting(placement.finality())), false));
     }
 
-    /** Whether the stream has passed the head, and that spent block is not on the head's branch. */
+    /** Whether the stream has passed the head, and that block is spent and not on the head's branch. */
     private boolean isReturn(BlockHeader block, LedgerView ledger) {
         BlockHeader head = ledger.head();
-        return head != null
-                && passed.contains(head.hash())
-                && !ledger.branchOf(head).contains(block.hash());
+        return head != null && passed.contains(head.hash()) && ledger.hasLeft(block);
     }
 
     /** Whether it is no mere repeat, and hangs from a block that is not settled or from the newest final one. */
