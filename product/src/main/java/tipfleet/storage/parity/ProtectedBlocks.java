@@ -117,6 +117,15 @@ public final class ProtectedBlocks {
         return bare;
     }
 
+    /** Like {@link #withoutParity}, but it gives none, or throws, if a header at their heights cannot be read. */
+    public List<BlockInfo> provedWithoutParity(List<BlockInfo> some) throws IOException {
+        List<BlockInfo> bare = new ArrayList<>(some);
+        for (String key : parity.near(some)) {
+            bare.removeAll(parity.stripe(key).map(Stripe::blocks).orElse(some));
+        }
+        return bare;
+    }
+
     /** Those of the blocks that a parity object names. */
     public List<BlockInfo> withParity(List<BlockInfo> some) throws IOException {
         return parity.covering(some).stream()

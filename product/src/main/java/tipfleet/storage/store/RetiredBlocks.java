@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
@@ -26,7 +27,8 @@ import tipfleet.storage.parity.ProtectedBlocks;
 
 /**
  * Served blocks that the store no longer needs, but that the archive may lack: abandoned ones, and those that a restored
- * coordinator has forgotten. Each file waits in {@code kept/} until the archive's copy of that very file has been read back.
+ * coordinator has forgotten. Each file waits in {@code kept/} until the archive's copy of that very file has been read back, here or
+ * {@linkplain FreshParity just now by the sealer}.
  */
 final class RetiredBlocks {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredBlocks.class);
@@ -85,6 +87,11 @@ final class RetiredBlocks {
 
     /** Hands one file to the archive. Returns false if there is none. */
     boolean archiveOne() throws IOException {
+        return archiveOne(_ -> false);
+    }
+
+    /** The same, but a block that another replica is proved to have read back is not read again. */
+    boolean archiveOne(Parallel.Call<BlockInfo, Boolean> isProved) throws IOException {
         Path file = nextInTurn();
         if (file == null) {
             return false;
@@ -92,12 +99,9 @@ final class RetiredBlocks {
         Hash hash = Objects.requireNonNull(StoreFolder.hashOf(file));
         try {
             BlockInfo block = describe(file, hash);
-            if (!archive.isSound(block, TIMEOUT)) {
-                // Its registered digest is not known any more, so its own checksums must vouch for it.
-                var _ = BlockFile.decode(file, block);
-                archive.replace(block, file, TIMEOUT);
+            if (!isProved.with(block)) {
+                secure(block, file);
             }
-            protection.addSpare(block, file);
         } catch (DamagedFileException | NoSuchFileException e) {
             LOG.warn("this replica's copy of block {} is damaged, so it cannot be archived: {}", hash, e.toString());
         }
@@ -107,6 +111,15 @@ final class RetiredBlocks {
             bytes.addAndGet(-Objects.requireNonNullElse(sizes.remove(file), 0L));
         }
         return true;
+    }
+
+    private void secure(BlockInfo block, Path file) throws IOException {
+        if (!archive.isSound(block, TIMEOUT)) {
+            // Its registered digest is not known any more, so its own checksums must vouch for it.
+            var _ = BlockFile.decode(file, block);
+            archive.replace(block, file, TIMEOUT);
+        }
+        protection.addSpare(block, file);
     }
 
     private void count(Path file) throws IOException {

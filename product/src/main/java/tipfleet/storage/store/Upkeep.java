@@ -52,6 +52,7 @@ public final class Upkeep {
     private final BlockUploader uploader;
     private final WindowRoom room;
     private final RetiredBlocks retired;
+    private final FreshParity parity;
     private final DiskBudget budget;
     private final WindowKeeper keeper;
     private final BlockFiles files;
@@ -67,6 +68,7 @@ public final class Upkeep {
             BlockUploader uploader,
             WindowRoom room,
             RetiredBlocks retired,
+            FreshParity parity,
             DiskBudget budget,
             WindowKeeper keeper,
             BlockFiles files,
@@ -83,6 +85,7 @@ public final class Upkeep {
         this.files = files;
         this.room = room;
         this.retired = retired;
+        this.parity = parity;
         this.standing = standing;
     }
 
@@ -96,7 +99,7 @@ public final class Upkeep {
                 new Task("refill", this::refill),
                 new Task("upload", this::upload),
                 new Task("pages", () -> history.uploadPages(keeper.window()::settledFrom)),
-                new Task("retire", () -> retired.archiveOne() ? TaskStep.WORKED : TaskStep.IDLE),
+                new Task("retire", this::retire),
                 new Task("restore", room::restore),
                 new Task("collect", history::collect),
                 new Task("evict", this::evict));
@@ -174,6 +177,17 @@ public final class Upkeep {
             archiver.warmed(sealedCount);
             throw e;
         }
+    }
+
+    private TaskStep retire() throws IOException {
+        if (retired.archiveOne(block -> parity.vouchesFor(block, history.duties()))) {
+            return TaskStep.WORKED;
+        }
+        parity.watch(keeper.window().settled().stream()
+                .filter(Settled::abandoned)
+                .map(Settled::block)
+                .toList());
+        return TaskStep.IDLE;
     }
 
     private TaskStep upload() throws IOException {
