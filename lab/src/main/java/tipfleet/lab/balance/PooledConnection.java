@@ -16,6 +16,7 @@ final class PooledConnection extends ByteToMessageDecoder {
     private final Owner owner;
     private final Channel channel;
     private @Nullable Exchange current;
+    private long answeredMicros;
 
     /** Begins to connect. Call {@link #send} before returning to the loop. */
     PooledConnection(Target target, Owner owner) {
@@ -34,8 +35,16 @@ final class PooledConnection extends ByteToMessageDecoder {
     void send(Exchange exchange) {
         current = exchange;
         if (channel.isActive()) {
+            if (!isWarm(exchange.sentMicros)) {
+                Transport.delayAcksAgain(channel);
+            }
             write(exchange);
         }
+    }
+
+    /** Whether the last response has yet to be acknowledged, which a request does at no cost. */
+    boolean isWarm(long nowMicros) {
+        return (nowMicros - answeredMicros) * 1000 < Transport.ACK_PATIENCE_NANOS;
     }
 
     /** Gives up on the exchange, if it is this connection's. Its response may yet come, so the connection goes too. */
@@ -73,6 +82,7 @@ final class PooledConnection extends ByteToMessageDecoder {
             throw new ProtocolException("a response that was not asked for");
         }
         current = null;
+        answeredMicros = nowMicros;
         if (response.keepsAlive()) {
             target.release(this);
         } else {
@@ -107,7 +117,10 @@ final class PooledConnection extends ByteToMessageDecoder {
     }
 
     private void fail(Exchange exchange, Exchange.Failure reason, long nowMicros) {
-        target.closeIdle();
+        // A server that is only slow has sound connections, and new ones would add to its load.
+        if (reason == Exchange.Failure.CONNECTION_FAILED || target.heardMicros < exchange.sentMicros) {
+            target.closeIdle();
+        }
         exchange.end(reason, nowMicros);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One replica as one event loop sees it, with that loop's connections to it. */
 public final class Target {
@@ -16,7 +17,12 @@ public final class Target {
     private final byte[] versionAndHost;
     private final Owner owner;
     private final Set<PooledConnection> open = new LinkedHashSet<>();
-    private final Deque<PooledConnection> idle = new ArrayDeque<>();
+
+    /** The idle connections that can still acknowledge their last response in a request, oldest first. */
+    private final Deque<PooledConnection> warm = new ArrayDeque<>();
+
+    /** The other idle ones, in the same order. */
+    private final Deque<PooledConnection> cold = new ArrayDeque<>();
 
     boolean inRotation;
     boolean probing;
@@ -35,6 +41,11 @@ public final class Target {
         return url;
     }
 
+    /** Whether it has passed its last health check, and has not failed since. */
+    public boolean isInRotation() {
+        return inRotation;
+    }
+
     public ReplicaAddress address() {
         return address;
     }
@@ -46,11 +57,11 @@ public final class Target {
     }
 
     int outstanding() {
-        return open.size() - idle.size();
+        return open.size() - warm.size() - cold.size();
     }
 
     void send(Exchange exchange) {
-        PooledConnection connection = idle.pollFirst();
+        PooledConnection connection = takeIdle(exchange.sentMicros);
         if (connection == null) {
             connection = new PooledConnection(this, owner);
             open.add(connection);
@@ -64,18 +75,29 @@ public final class Target {
 
     /** A machine that has lost power closes nothing, and each dead connection would fail one more exchange. */
     void closeIdle() {
-        for (PooledConnection connection = idle.poll(); connection != null; connection = idle.poll()) {
+        cold.addAll(warm);
+        warm.clear();
+        for (PooledConnection connection = cold.poll(); connection != null; connection = cold.poll()) {
             open.remove(connection);
             connection.close();
         }
     }
 
     void release(PooledConnection connection) {
-        idle.addFirst(connection);
+        warm.add(connection);
     }
 
     void forget(PooledConnection connection) {
         open.remove(connection);
-        idle.remove(connection);
+        warm.remove(connection);
+        cold.remove(connection);
+    }
+
+    /** Warm connections take turns, so that as few as possible turn cold. */
+    private @Nullable PooledConnection takeIdle(long nowMicros) {
+        while (!warm.isEmpty() && !warm.element().isWarm(nowMicros)) {
+            cold.add(warm.remove());
+        }
+        return warm.isEmpty() ? cold.pollLast() : warm.remove();
     }
 }

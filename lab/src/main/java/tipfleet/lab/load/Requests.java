@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ import tipfleet.lab.model.Query;
 import tipfleet.lab.record.Attempt;
 import tipfleet.lab.record.RecordClock;
 import tipfleet.lab.report.Count;
+import tipfleet.protocol.hedge.RetryBudget;
 import tipfleet.serving.answer.Loops;
 
 /**
  * Sees a thread's scheduled requests through to an answer or their deadline. While no replica is in the rotation they
- * wait here, so an outage ends in one wave of retries and not in a storm of them.
+ * wait here, so an outage ends in one wave of retries and not in a storm of them. A retry whose last server is still in the rotation
+ * is paid from a budget, so an overload is not multiplied.
  */
 final class Requests {
     private static final long HISTORY_PAUSE_MICROS = 250_000;
@@ -35,7 +38,9 @@ final class Requests {
     private final Judge judge;
     private final Tallies tallies;
     private final long patienceMicros;
+    private final long hedgeMicros;
     private final boolean harsh;
+    private final RetryBudget budget = new RetryBudget();
 
     /** Oldest first. The deadline bounds all three queues. */
     private final Deque<Request> begun = new ArrayDeque<>();
@@ -53,6 +58,7 @@ final class Requests {
         this.judge = judge;
         this.tallies = tallies;
         harsh = patience.harsh();
+        hedgeMicros = patience.hedge().toNanos() / 1000;
         patienceMicros = patience.request().toNanos() / 1000;
     }
 
@@ -76,7 +82,7 @@ final class Requests {
             }
         }
         while (!paused.isEmpty() && paused.element().untilMicros() <= nowMicros) {
-            waiting.addFirst(paused.remove().request());
+            retry(paused.remove().request(), nowMicros);
         }
         dispatch();
         return begun.isEmpty() ? Long.MAX_VALUE : begun.getFirst().dueMicros;
@@ -101,6 +107,21 @@ final class Requests {
             if (++sends == SENDS_IN_A_ROW) {
                 Loops.afterNextPoll(loop, this::resume);
             }
+        }
+    }
+
+    /** Without budget it looks again later. A slow attempt stays open meanwhile, and its answer counts. */
+    private void retry(Request request, long nowMicros) {
+        if (request.ended) {
+            return;
+        }
+        if (harsh || !Objects.requireNonNull(request.lastAsked).isInRotation()) {
+            waiting.addFirst(request);
+        } else if (budget.canPay(true)) {
+            budget.pay();
+            waiting.addFirst(request);
+        } else {
+            paused.add(new Paused(request, nowMicros + hedgeMicros));
         }
     }
 
@@ -137,6 +158,7 @@ final class Requests {
 
         void succeed(long nowMicros) {
             ended = true;
+            budget.earn(1);
             tallies.at(dueMicros).answered(nowMicros - dueMicros);
             tallies.at(nowMicros).answerArrived(nowMicros);
         }
@@ -162,14 +184,15 @@ final class Requests {
         protected void responded(Response response, long nowMicros) {
             Judge.Grade outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
             if (outcome == Judge.Grade.NO_ANSWER && harsh) {
-                tryElsewhere(true);
+                tryElsewhere(true, nowMicros);
             } else if (outcome == Judge.Grade.NO_ANSWER) {
                 balancer.checkSoon(target);
                 String seconds = response.header("Retry-After");
-                tryLater(nowMicros
-                        + 1_000_000 * (seconds != null && seconds.matches("[0-9]{1,6}") ? Long.parseLong(seconds) : 1));
+                tryLater(
+                        1_000_000 * (seconds != null && seconds.matches("[0-9]{1,6}") ? Long.parseLong(seconds) : 1),
+                        nowMicros);
             } else if (outcome == Judge.Grade.NO_HISTORY) {
-                tryLater(nowMicros + HISTORY_PAUSE_MICROS);
+                tryLater(HISTORY_PAUSE_MICROS, nowMicros);
             } else if (!request.ended && outcome == Judge.Grade.RIGHT) {
                 request.succeed(nowMicros);
             } else if (!request.ended) {
@@ -181,34 +204,34 @@ final class Requests {
         @Override
         protected void unanswered(Failure reason, long nowMicros) {
             judge.unanswered(this, question, Attempt.NO_CHAIN, reason, nowMicros);
-            tryElsewhere(harsh || reason == Failure.CONNECTION_FAILED);
+            tryElsewhere(harsh || reason == Failure.CONNECTION_FAILED, nowMicros);
             dispatch();
         }
 
         @Override
         protected void slow(long nowMicros) {
             tallies.at(request.dueMicros).add(Count.SLOW, 1);
-            tryElsewhere(harsh);
+            tryElsewhere(harsh, nowMicros);
         }
 
         /** The replica stays in the rotation. Otherwise one such request would take out every replica, for all requests. */
-        private void tryLater(long untilMicros) {
+        private void tryLater(long pauseMicros, long nowMicros) {
             if (!replaced) {
                 replaced = true;
                 if (request.attempts == 1 && (harsh || balancer.serving() > 1)) {
-                    waiting.addFirst(request);
+                    retry(request, nowMicros);
                 } else {
-                    paused.add(new Paused(request, untilMicros));
+                    paused.add(new Paused(request, nowMicros + pauseMicros));
                 }
             }
         }
 
         /** Once only: by the time a slow attempt fails, its replica may have been found healthy again. */
-        private void tryElsewhere(boolean ejecting) {
+        private void tryElsewhere(boolean ejecting, long nowMicros) {
             if (!replaced) {
                 replaced = true;
                 balancer.ejectIfSilentSince(target, ejecting ? Long.MAX_VALUE : sentMicros);
-                waiting.addFirst(request);
+                retry(request, nowMicros);
             }
         }
     }

@@ -43,6 +43,9 @@ import tipfleet.runtime.os.LowPriority;
 
 /** The one place that names Netty's transport and socket options. */
 public final class Transport {
+    /** Bytes that are answered within this time need no acknowledgement of their own. Linux waits 40 ms, by a coarse clock. */
+    public static final long ACK_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
 
     private static final int SHORTEST_RETRANSMISSION_MICROS = 10_000;
@@ -237,6 +240,18 @@ public final class Transport {
     public static void limitUnsent(Channel connection, int bytes) {
         if (connection.isOpen()) {
             connection.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) bytes);
+        }
+    }
+
+    /**
+     * Has the acknowledgement of the next bytes that arrive wait for whatever is sent in reply. Linux does so only until it has once waited in vain
+     * for 40 ms, and then acknowledges at once, in a packet of its own. So call it after each pause of {@link #ACK_PATIENCE_NANOS}.
+     */
+    public static void delayAcksAgain(Channel connection) {
+        try {
+            connection.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+        } catch (ChannelException _) {
+            // The connection has ended.
         }
     }
 

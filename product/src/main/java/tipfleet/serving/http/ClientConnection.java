@@ -454,6 +454,9 @@ final class ClientConnection {
                 finished.last = true;
                 requests.seal();
             }
+            if (System.nanoTime() - finished.arrivedNanos > Transport.ACK_PATIENCE_NANOS) {
+                Transport.delayAcksAgain(channel);
+            }
             Objects.requireNonNull(finished.response).accept(writer);
             if (writer.isFull()) {
                 writer.flush();
