@@ -145,7 +145,7 @@ public final class TipPoller {
             askNodes(now);
         }
         deadline = nextPollAt();
-        long patience = mergerSuffices ? mergerPatience : PATIENCE;
+        long patience = mergerSuffices ? mergerPatience : nodePatience();
         if (isPolling() && now < polledAt + patience) {
             deadline = Math.min(deadline, polledAt + patience);
         }
@@ -180,6 +180,11 @@ public final class TipPoller {
             return polledAt + spacing;
         }
         return polledAt + Math.max(spacing, wanted() > poll.number() ? OVERLAP : PATIENCE);
+    }
+
+    /** A front that can wait that long for its next poll can wait as long for a node, before it spends packets on the others. */
+    private long nodePatience() {
+        return Math.max(PATIENCE, leastSpacing);
     }
 
     private long nodesSpacing(long now) {
@@ -218,7 +223,7 @@ public final class TipPoller {
 
     /** The leader has other work, so it replaces only a follower that is much slower. */
     private long costOfAsking(PolledNode node, long now) {
-        if (!node.isPrompt(PATIENCE, now)) {
+        if (!node.isPrompt(nodePatience(), now)) {
             return Timing.NEVER;
         }
         return node.wasAsked(poll.number()) ? 0 : 1 + node.roundTripNanos() + (node.leads() ? PATIENCE : 0);

@@ -9,15 +9,16 @@ import tipfleet.protocol.roster.Zones;
 
 /**
  * Divides a fleet into cells, each of which has one whole copy of history, so that a gateway need talk to only a few. A cell lies in one
- * zone. A zone of over 70 replicas is divided by a hash of the ids, and its cells split in halves as it grows, which keeps every owner.
+ * zone. A zone of over 56 replicas is divided by a hash of the ids, and its cells split in halves as it grows, which keeps every owner.
  *
- * <p>A fleet in one zone is one cell up to 141 replicas. That cell has two copies.
+ * <p>A fleet in one zone is one cell up to 113 replicas. That cell has two copies.
  */
 public final class Cells {
     /** With more, each link brings a small replica so few calls that packets fill its core, and an overload may outlast its cause. */
     public static final int MOST_GATEWAYS = 12;
 
-    private static final double REPLICAS_PER_CELL = 50;
+    /** A gateway sends to every replica of its cell in turn. So a smaller cell needs fewer packets for the same wait, but each replica owns more. */
+    private static final double REPLICAS_PER_CELL = 40;
 
     /** The replicas of a smaller zone, such as one whose name is mistyped, would each own too much of history. */
     private static final double LEAST_ZONE_SHARE = 1 / 3.0;

@@ -18,6 +18,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.ShortSlices;
 import tipfleet.serving.answer.Loops;
 import tipfleet.serving.link.CallLink;
+import tipfleet.serving.link.GatewaySlots;
 import tipfleet.serving.link.Meeter;
 import tipfleet.serving.link.ReplicaLink;
 import tipfleet.serving.peer.OwnerLinks;
@@ -37,6 +38,7 @@ public final class Hub implements AutoCloseable {
     private final Network network;
     private final LongSupplier clock;
     private final FairBudget largeAnswers = new FairBudget(ARRIVING_BYTES);
+    private final GatewaySlots slots;
     private final Meeter meeter;
     private final Future<?> sweeps;
     private @Nullable Shards shards;
@@ -47,6 +49,7 @@ public final class Hub implements AutoCloseable {
         this.clock = clock;
         forwarder = new Forwarder(new Host(), polls, new SplittableRandom());
         replicas = new ReplicaSet(network.zone(), () -> forwarder.pool.summary().health(), clock);
+        slots = new GatewaySlots(forwarder.requests::sum, clock.getAsLong());
         meeter = meeters.apply(this);
         loop.execute(ShortSlices::forCallingThread);
         sweeps = loop.scheduleWithFixedDelay(
@@ -104,7 +107,7 @@ public final class Hub implements AutoCloseable {
 
         @Override
         public CallLink dial(Endpoint replica, Runnable heard) {
-            return new ReplicaLink(network, loop, clock, replica, largeAnswers, heard, meeter);
+            return new ReplicaLink(network, loop, clock, replica, slots, largeAnswers, heard, meeter);
         }
 
         @Override

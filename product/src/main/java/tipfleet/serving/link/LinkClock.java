@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Says when a gateway may send a link's next frame, and what the receipts show of its replica. One frame is on its way at most, and the next
- * waits for as long as that one's receipt asks. Pure; it lasts for one connection.
+ * waits for as long as that one's receipt asks, and for the gateway's own slots. Pure; it lasts for one connection.
  */
 public final class LinkClock {
     /** Longer than two reads of the archive, so an empty frame seldom goes beside a call that waits for those. */
@@ -12,11 +12,13 @@ public final class LinkClock {
 
     private static final long IDLE_BEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final GatewaySlots slots;
     private boolean inFlight;
     private boolean full;
     private long sentNanos;
     private long heardNanos;
     private long receiptNanos;
+    private long ownWaitNanos;
     private long waitNanos;
 
     /** From the last frame to its receipt. */
@@ -25,7 +27,8 @@ public final class LinkClock {
     /** The least that any frame and its receipt have spent on their way, or 0 before the first receipt. */
     private long roundTripNanos;
 
-    public LinkClock(long nowNanos) {
+    public LinkClock(GatewaySlots slots, long nowNanos) {
+        this.slots = slots;
         heardNanos = nowNanos;
         receiptNanos = nowNanos;
     }
@@ -35,7 +38,7 @@ public final class LinkClock {
         return inFlight;
     }
 
-    /** What is left of the wait that the last receipt asked for. */
+    /** What is left of the wait that began with the last receipt. */
     public long nanosUntilTurn(long nowNanos) {
         return Math.max(0, receiptNanos + waitNanos - nowNanos);
     }
@@ -45,9 +48,12 @@ public final class LinkClock {
         return !inFlight && nowNanos - receiptNanos > (inUse ? BUSY_BEAT_NANOS : IDLE_BEAT_NANOS);
     }
 
-    public void sent(long nowNanos) {
+    /** Returns how long the gateway's own slots will keep the next frame back. */
+    public long sent(long nowNanos) {
         inFlight = true;
         sentNanos = nowNanos;
+        ownWaitNanos = slots.book(roundTripNanos, nowNanos);
+        return ownWaitNanos;
     }
 
     /** Any bytes have come. */
@@ -63,8 +69,8 @@ public final class LinkClock {
     public void receipt(long askedWaitNanos, long heldNanos) {
         inFlight = false;
         receiptNanos = heardNanos;
-        waitNanos = askedWaitNanos;
         tookNanos = heardNanos - sentNanos;
+        waitNanos = Math.max(askedWaitNanos, ownWaitNanos - tookNanos);
         long travelNanos = Math.max(1, tookNanos - heldNanos);
         roundTripNanos = roundTripNanos == 0 ? travelNanos : Math.min(roundTripNanos, travelNanos);
     }

@@ -14,6 +14,9 @@ final class ReplyClock {
     /** What is said after the receipt waits this long beyond the link's next turn, since a gateway with no call does not take it. */
     private static final int SLOTS_PAST_TURN = 2;
 
+    /** Where the gateway rations its frames, its wait counts as this many slots, even if this host has time to spare. */
+    private static final int SLOTS_IN_GATEWAYS_WAIT = 8;
+
     private boolean receiptDue;
     private long slotNanos;
     private long turnNanos;
@@ -24,10 +27,10 @@ final class ReplyClock {
     /** Of the work that began since the last receipt, what still waits for this machine, as for its disk. */
     private int unfinished;
 
-    /** The gateway has ended a turn, and may take its next at that time. */
-    void turn(long slotNanos, long nextTurnNanos, long nowNanos) {
-        this.slotNanos = slotNanos;
-        this.nextTurnNanos = nextTurnNanos;
+    /** The gateway has ended a turn. It may take its next once the slot that this one booked has ended, and its own wait too. */
+    void turn(long slotNanos, long slotEndNanos, long gatewaysWaitNanos, long nowNanos) {
+        this.slotNanos = Math.max(slotNanos, gatewaysWaitNanos / SLOTS_IN_GATEWAYS_WAIT);
+        nextTurnNanos = nowNanos + Math.max(slotEndNanos - nowNanos, gatewaysWaitNanos);
         receiptDue = true;
         turnNanos = nowNanos;
         wroteNanos = nowNanos;

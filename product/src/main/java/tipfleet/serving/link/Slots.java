@@ -19,9 +19,15 @@ public final class Slots {
     /** With over 25 loaded links, frames come more often than slots, so that calls still end before their clients ask again. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final long longestWaitNanos;
     private long bookedNanos;
 
     public Slots(long nowNanos) {
+        this(LONGEST_WAIT_NANOS, nowNanos);
+    }
+
+    Slots(long longestWaitNanos, long nowNanos) {
+        this.longestWaitNanos = longestWaitNanos;
         bookedNanos = nowNanos;
     }
 
@@ -33,7 +39,7 @@ public final class Slots {
 
     /** Books a slot for one frame, and returns when it ends. */
     public long book(long slotNanos, long nowNanos) {
-        bookedNanos = nowNanos + Math.min(Math.max(0, bookedNanos - nowNanos) + slotNanos, LONGEST_WAIT_NANOS);
+        bookedNanos = nowNanos + Math.min(Math.max(0, bookedNanos - nowNanos) + slotNanos, longestWaitNanos);
         return bookedNanos;
     }
 }

@@ -20,7 +20,7 @@ import tipfleet.protocol.roster.Zones;
 
 class OwnersTest {
     @ParameterizedTest
-    @CsvSource({"1,1", "2,2", "7,7", "8,2", "40,2", "141,2", "142,4", "396,8", "400,8", "1000,16"})
+    @CsvSource({"1,1", "2,2", "7,7", "8,2", "40,2", "113,2", "114,4", "396,8", "400,8", "1000,32"})
     void everyShardHasItsCopiesOnDifferentReplicas(int size, int copies) {
         Owners owners = Owners.of(ids(size));
 
@@ -68,7 +68,7 @@ class OwnersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"142,4", "400,8", "1000,16"})
+    @CsvSource({"114,4", "400,8", "1000,32"})
     void everyCellHasOneOwnerOfEveryShard(int size, int cells) {
         Owners owners = Owners.of(ids(size));
 
@@ -80,19 +80,19 @@ class OwnersTest {
 
     @Test
     void cellsThatSplitKeepTheirOwners() {
-        Owners before = Owners.of(ids(282));
-        Owners after = Owners.of(ids(283));
+        Owners before = Owners.of(ids(226));
+        Owners after = Owners.of(ids(227));
 
         assertThat(after.cells()).isEqualTo(2 * before.cells());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            assertThat(after.of(shard).contains("replica-282")
+            assertThat(after.of(shard).contains("replica-226")
                             || after.of(shard).containsAll(before.of(shard)))
                     .isTrue();
         }
     }
 
     @ParameterizedTest
-    @CsvSource({"8,2,2", "9,3,3", "45,3,3", "142,3,3", "240,3,6", "400,3,6", "1000,3,24", "400,40,6"})
+    @CsvSource({"8,2,2", "9,3,3", "45,3,3", "142,3,3", "240,3,6", "400,3,12", "1000,3,24", "400,40,6"})
     void cellsLieInOneZoneAndTheFirstOwnersAreInDifferentZones(int size, int zones, int cells) {
         Map<String, Site> sites = sites(size, place -> "zone-" + place % zones);
         Owners owners = Placement.owners(sites);

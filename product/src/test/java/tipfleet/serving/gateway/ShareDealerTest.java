@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static tipfleet.protocol.Timing.SECOND;
 
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -52,6 +54,36 @@ class ShareDealerTest {
                 reports.stream().mapToDouble(GatewayLoad::requestsPerSecond).sum() / replicas;
         Map<Integer, Long> sizes = ids(replicas).stream().collect(groupingBy(owners::cellOf, counting()));
         sizes.forEach((cell, size) -> assertThat(cellLoads[cell] / size / mean).isCloseTo(1, within(0.07)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 12", "400, 17", "400, 18", "400, 19", "240, 11"})
+    void gatewaysOfAZoneGiveEachReplicaFewLinksAndTheMeanLoad(int replicas, int gatewaysInZone) {
+        List<String> ids = IntStream.range(0, replicas)
+                .mapToObj(i -> "abc".charAt(i % 3) + "-" + i)
+                .toList();
+        Roster roster = Rosters.inZones(ids, id -> new Endpoint(id, 1));
+        Map<String, DoubleSummaryStatistics> parts = new HashMap<>();
+
+        for (double gateway = 0; gateway < gatewaysInZone; gateway++) {
+            var stretch = new LoadStretch(
+                    gateway / gatewaysInZone,
+                    (gateway + 1) / gatewaysInZone,
+                    3 * gatewaysInZone,
+                    gatewaysInZone,
+                    false);
+            FleetShare share = new ShareDealer("b").deal(roster, stretch, Health.WELL, 0);
+            Map<Integer, List<String>> cells = ids.stream().collect(groupingBy(share.owners()::cellOf));
+            cells.keySet().removeIf(cell -> share.cellParts().get(cell) == 0);
+            cells.forEach((cell, members) ->
+                    members.forEach(id -> parts.computeIfAbsent(id, _ -> new DoubleSummaryStatistics())
+                            .accept(share.cellParts().get(cell) / members.size())));
+        }
+
+        assertThat(parts).hasSize(replicas / 3).allSatisfy((_, links) -> {
+            assertThat(links.getCount()).isLessThanOrEqualTo(7);
+            assertThat(links.getSum() * (replicas / 3) / gatewaysInZone).isCloseTo(1, within(0.03));
+        });
     }
 
     @ParameterizedTest

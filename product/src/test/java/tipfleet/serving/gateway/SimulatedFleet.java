@@ -33,6 +33,7 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.gateway.ShareDealer.Health;
 import tipfleet.serving.link.CallLink;
+import tipfleet.serving.link.GatewaySlots;
 
 /**
  * Clients, gateways and {@link SimulatedReplica}s in simulated time. The gateways are the product's own {@link Forwarder}s, with their shares,
@@ -145,6 +146,7 @@ final class SimulatedFleet {
     final class SimulatedGateway implements Forwarder.Host, TipProofs {
         final String zone;
         final Forwarder forwarder;
+        final GatewaySlots slots;
         final OwnerRoutes owners;
         final Map<String, SimulatedLink> links = new LinkedHashMap<>();
 
@@ -160,6 +162,7 @@ final class SimulatedFleet {
             this.zone = zone;
             this.share = share;
             forwarder = new Forwarder(this, this, random.split());
+            slots = new GatewaySlots(forwarder.requests::sum, nowNanos);
             owners = new OwnerRoutes(forwarder);
             every(Forwarder.SWEEP_MILLIS * MILLISECOND, forwarder::sweep);
         }

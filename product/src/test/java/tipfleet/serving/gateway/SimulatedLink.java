@@ -72,7 +72,7 @@ final class SimulatedLink implements CallLink {
         this.heard = heard;
         crossesZones = !replica.id.startsWith(gateway.zone);
         oneWayNanos = crossesZones ? MILLISECOND : MILLISECOND / 4;
-        clock = new LinkClock(fleet.nowNanos);
+        clock = new LinkClock(gateway.slots, fleet.nowNanos);
         account = replica.windows.open();
         wantTurn();
     }

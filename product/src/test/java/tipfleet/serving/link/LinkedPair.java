@@ -100,6 +100,7 @@ final class LinkedPair implements AutoCloseable, Meeter {
                 hub,
                 System::nanoTime,
                 new Endpoint("127.0.0.1", server.port()),
+                new GatewaySlots(() -> 0, System.nanoTime()),
                 gatewayBytes,
                 () -> {},
                 this));

@@ -231,7 +231,7 @@ final class SimulatedHost {
 
     private final class SimulatedLink {
         final Deque<Attempt> waiting = new ArrayDeque<>();
-        private final LinkClock clock = new LinkClock(0);
+        private final LinkClock clock = new LinkClock(new GatewaySlots(() -> 0, 0), 0);
         private final WindowSizer.Account account = windows.open();
         private LinkWindow window = LinkWindow.FIRST;
         private List<Attempt> frame = new ArrayList<>();
