@@ -34,6 +34,9 @@ record PartLayout(long seal, int filterAt, int filterBlocks, int pageCount, int 
     /** A page's first point, its first height, and its position with the entry's check. */
     static final int DIRECTORY_ENTRY_BYTES = 3 * Long.BYTES;
 
+    /** A filtered part with no entry: the padded header, one block of filter and the directory's end. With any entry it is longer. */
+    static final int EMPTY_PART_BYTES = 2 * FILTER_BLOCK_BYTES + DIRECTORY_ENTRY_BYTES;
+
     /** With pages this long, the whole directory of a part is one short read. */
     static final int UNFILTERED_PAGE_BYTES = 16 * 1024;
 

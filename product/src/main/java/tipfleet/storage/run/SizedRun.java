@@ -12,6 +12,11 @@ public record SizedRun(SortedRun run, int level, long bytes) {
         return bytes >> run.partBits();
     }
 
+    /** Whether its size shows that it has no entry, as is usual for the logs of a ledger that has none. Ask only a catalog's runs. */
+    public boolean isEmpty() {
+        return run.format().isFiltered() && bytes == (long) PartLayout.EMPTY_PART_BYTES * run.partCount();
+    }
+
     public SizedRun withBytes(long measured) {
         return new SizedRun(run, level, measured);
     }

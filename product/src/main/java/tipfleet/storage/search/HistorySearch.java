@@ -107,10 +107,32 @@ public final class HistorySearch {
     }
 
     private Findings atHand(Search search, Shards shards) {
-        List<RunEntry> here = new ArrayList<>();
-        Findings found = new Findings(here, local.search(search, shards, here));
+        Findings found = onDisk(search, shards);
         Result result = found.complete(search) ? null : recent.get(slot(search));
         return result != null && result.search().equals(search) ? result.findings() : found;
+    }
+
+    /** An empty run need not be here. Its parts may have other owners than the account, and each page of a history would ask them. */
+    private Findings onDisk(Search search, Shards shards) {
+        List<RunEntry> here = new ArrayList<>();
+        Findings found = new Findings(here, local.search(search, shards, here));
+        while (!found.complete(search) && emptyRunAt(search.kind(), found.nextHeight()) instanceof SortedRun empty) {
+            found = new Findings(found.entries(), search.range().beyond(empty.first(), empty.last()));
+            if (!found.complete(search)) {
+                List<RunEntry> more = new ArrayList<>();
+                found = found.followedBy(new Findings(more, local.search(found.rest(search), shards, more)));
+            }
+        }
+        return found;
+    }
+
+    private @Nullable SortedRun emptyRunAt(Index kind, long height) {
+        for (SizedRun each : catalogs.newest().runs(kind).reversed()) {
+            if (each.run().first() <= height) {
+                return each.run().covers(height) && each.isEmpty() ? each.run() : null;
+            }
+        }
+        return null;
     }
 
     private List<RunEntry> finish(Search search, Progress progress, Duties duties, QueryReads reads) {

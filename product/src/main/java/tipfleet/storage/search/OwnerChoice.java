@@ -102,7 +102,7 @@ final class OwnerChoice {
             } else if (found.entries().size() == rest.limit()
                     ? heights.contains(found.entries().getLast().height())
                     : found.complete(rest) || heights.contains(found.nextHeight())) {
-                misses.forget(kind);
+                misses.hit(kind);
             }
         }
     }

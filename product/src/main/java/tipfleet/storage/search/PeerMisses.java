@@ -10,14 +10,20 @@ import tipfleet.storage.index.Index;
  * three hops for nothing, and makes it wait for any owner that is silent. Any thread may use it.
  */
 final class PeerMisses {
-    /** Peers that have a third of the parts miss so many in a row once in 650 searches. */
-    private static final int IN_A_ROW = 16;
+    /** Asking ends at this score. Peers that have a third of the parts miss so many runs in a row once in 650 searches. */
+    private static final int MOST = 16;
+
+    /**
+     * A run that no owner has may cost many reads of the archive, so one hit clears its score. A base costs one or two, and a miss there
+     * costs more than a hit saves. So a miss counts as this many hits, and owners are asked while they have about three parts in four.
+     */
+    private static final int BASE_MISS = 3;
 
     private static final long PROBE_NANOS = 1_000_000_000;
 
-    private record Streak(int misses, long probedNanos) {}
+    private record Score(int points, long probedNanos) {}
 
-    private final Map<Index, Streak> streaks = new ConcurrentHashMap<>();
+    private final Map<Index, Score> scores = new ConcurrentHashMap<>();
     private final LongSupplier clock;
 
     PeerMisses(LongSupplier clock) {
@@ -26,22 +32,23 @@ final class PeerMisses {
 
     /** After many misses, this is true for only one search a second. */
     boolean isWorthAsking(Index kind) {
-        Streak streak = streaks.get(kind);
+        Score score = scores.get(kind);
         long now = clock.getAsLong();
-        return streak == null
-                || streak.misses() < IN_A_ROW
-                || (now - streak.probedNanos() >= PROBE_NANOS
-                        && streaks.replace(kind, streak, new Streak(IN_A_ROW, now)));
+        return score == null
+                || score.points() < MOST
+                || (now - score.probedNanos() >= PROBE_NANOS && scores.replace(kind, score, new Score(MOST, now)));
     }
 
     void missed(Index kind) {
-        streaks.merge(
+        scores.merge(
                 kind,
-                new Streak(1, clock.getAsLong()),
-                (old, one) -> new Streak(Math.min(IN_A_ROW, old.misses() + 1), one.probedNanos()));
+                new Score(kind.isBase() ? BASE_MISS : 1, clock.getAsLong()),
+                (old, miss) -> new Score(Math.min(MOST, old.points() + miss.points()), miss.probedNanos()));
     }
 
-    void forget(Index kind) {
-        streaks.remove(kind);
+    void hit(Index kind) {
+        scores.computeIfPresent(
+                kind,
+                (_, old) -> kind.isBase() && old.points() > 1 ? new Score(old.points() - 1, old.probedNanos()) : null);
     }
 }

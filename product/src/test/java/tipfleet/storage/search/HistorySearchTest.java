@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,14 +29,19 @@ import tipfleet.storage.catalog.FleetStanding;
 import tipfleet.storage.catalog.LogWitness;
 import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.Segment;
+import tipfleet.storage.run.SortedRun;
+import tipfleet.storage.run.WrittenParts;
 
 class HistorySearchTest {
     private static final List<String> IDS = List.of("a", "b");
@@ -83,21 +91,71 @@ class HistorySearchTest {
                                         .run()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,0", "1,1"})
+    void nobodyIsAskedForARunWhoseSizeShowsThatItIsEmpty(int entries, int rounds, @TempDir Path folder)
+            throws IOException {
+        SortedRun run = CATALOG.runs(Indexes.EVENTS).getFirst().run();
+        RunKey key = RunKey.of(SHARDS, new Address(1, 2, 3));
+        var entry = new WrittenParts.Keyed(key, new RunEntry(0, 0, Bytes.EMPTY));
+        long bytes = WrittenParts.of(run, SHARDS, Collections.nCopies(entries, entry), folder).length;
+        Catalog catalog = Catalog.EMPTY.with(
+                SEGMENT,
+                SHARDS,
+                CATALOG.runs().stream().map(each -> each.withBytes(bytes)).toList());
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = _ -> new Supply.Entries(new Findings(List.of(), -1), Supply.Extras.NONE);
+        HistorySearch remote = search(folder, source, false, catalog);
+
+        var found = Suspensions.run(
+                null, () -> remote.find(new Search(Indexes.EVENTS, key, ScanRange.down(0, 0, 1)), SHARDS, DUTIES));
+
+        assertThat(found.rounds()).hasSize(rounds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50,0,5", "95,90,100"})
+    void ownersAreAskedForABaseOnlyWhileTheyHaveMostOfIt(int percentKept, int leastPercent, int mostPercent) {
+        AtomicLong clock = new AtomicLong();
+        PeerMisses misses = new PeerMisses(clock::get);
+        Index base = Indexes.HISTORY.base();
+        Random random = new Random(1);
+        int asked = 0;
+
+        for (int search = 0; search < 10_000; search++, clock.addAndGet(5_000_000)) {
+            if (misses.isWorthAsking(base)) {
+                asked++;
+                if (random.nextInt(100) < percentKept) {
+                    misses.hit(base);
+                } else {
+                    misses.missed(base);
+                }
+            }
+        }
+
+        assertThat(asked / 100).isBetween(leastPercent, mostPercent);
+    }
+
     private static HistorySearch search(Path folder, NeedSource source, boolean outgrown) throws IOException {
+        return search(folder, source, outgrown, CATALOG);
+    }
+
+    private static HistorySearch search(Path folder, NeedSource source, boolean outgrown, Catalog catalog)
+            throws IOException {
         return new HistorySearch(
                 new LocalRuns(folder, 8, Indexes.STANDARD),
                 new ArchivedRuns(new FakeObjectStore()),
-                catalogs(),
+                catalogs(catalog),
                 HistoryTiming.DEFAULT,
                 source,
                 () -> BRANCH,
                 () -> outgrown);
     }
 
-    private static ArchivedCatalogs catalogs() {
+    private static ArchivedCatalogs catalogs(Catalog catalog) {
         FakeObjectStore archive = new FakeObjectStore();
         return new ArchivedCatalogs(
-                archive, new FleetStanding(archive, _ -> LogWitness.Testimony.CANNOT_SAY), CATALOG, Indexes.STANDARD);
+                archive, new FleetStanding(archive, _ -> LogWitness.Testimony.CANNOT_SAY), catalog, Indexes.STANDARD);
     }
 
     private static void searchInVain(HistorySearch remote, long key) {
