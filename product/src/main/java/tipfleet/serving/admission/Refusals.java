@@ -11,6 +11,11 @@ public final class Refusals {
     public static final Refused DAMAGED = of("damaged_data", "this replica's copy of the data failed its checksum");
     public static final Refused NO_HISTORY =
             of("history_unavailable", "this replica could not read old history in time");
+
+    /** The call's own gateway has not met its needs, and would fail another replica's too. */
+    public static final Refused NEEDS_UNMET =
+            new Refused(NO_HISTORY.code(), "the gateway could not read old history in time; retry");
+
     public static final Refused INDEXING =
             new Refused("indexing", "the fleet is still indexing its older blocks for this query; retry later");
     public static final Refused TOO_SLOW = of("timeout", "this replica could not read the answer in time");

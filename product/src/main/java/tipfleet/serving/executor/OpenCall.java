@@ -106,7 +106,8 @@ final class OpenCall {
     void refuse(Refused refused) {
         if (!ended) {
             end();
-            recipient.refused(refused);
+            recipient.refused(
+                    refused.equals(Refusals.NO_HISTORY) && reads.isOwedByLink() ? Refusals.NEEDS_UNMET : refused);
         }
     }
 

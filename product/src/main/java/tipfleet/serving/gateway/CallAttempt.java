@@ -23,7 +23,6 @@ final class CallAttempt implements CallLink.Caller {
     private boolean heardOf;
     private boolean costly;
     private boolean meeting;
-    private boolean usedMeeter;
 
     /** Since when the call has waited only for its replica. */
     private long keptSinceNanos;
@@ -65,11 +64,6 @@ final class CallAttempt implements CallLink.Caller {
 
     boolean wasRefused() {
         return wasRefused;
-    }
-
-    /** Whether this gateway has worked on its needs, and left none of the last round to the replica. Another attempt would bring the same needs here again. */
-    boolean usedMeeter() {
-        return usedMeeter;
     }
 
     /** Whether an answer may still come, from a replica that is alive. */
@@ -118,16 +112,9 @@ final class CallAttempt implements CallLink.Caller {
 
     @Override
     public void meeting(boolean underWay) {
-        usedMeeter = true;
         keptSinceNanos = forwarder.nowNanos();
         meeting = underWay;
         call.waitsFor(underWay ? Wait.ARCHIVE : Wait.REPLICA);
-    }
-
-    @Override
-    public void declinedNeeds() {
-        usedMeeter = false;
-        call.waitsFor(Wait.ARCHIVE);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -77,8 +78,9 @@ final class GatewayNeeds implements Meeter {
     }
 
     @Override
-    public CompletableFuture<Met> meet(byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
-        CompletableFuture<Met> result = new CompletableFuture<>();
+    public CompletableFuture<ByteBuffer> meet(
+            byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
+        CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
         EventLoop loop = Transport.archiveLoop();
         loop.execute(() -> {
             try {
@@ -93,7 +95,7 @@ final class GatewayNeeds implements Meeter {
         return result;
     }
 
-    private Met finish(List<Need> needs, List<Supply> supplies) {
+    private ByteBuffer finish(List<Need> needs, List<Supply> supplies) {
         for (int i = 0; i < needs.size(); i++) {
             String outcome = supplies.get(i) instanceof Supply.Failure failure
                     ? failure.name().toLowerCase(Locale.ROOT)
@@ -102,7 +104,7 @@ final class GatewayNeeds implements Meeter {
         }
         ByteBuf out = Unpooled.buffer();
         NeedFrames.writeSupplies(out, supplies);
-        return new Met(out.nioBuffer().slice(), supplies.contains(Supply.Failure.DECLINED));
+        return out.nioBuffer().slice();
     }
 
     private static String label(Need need) {

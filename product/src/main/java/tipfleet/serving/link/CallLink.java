@@ -41,9 +41,6 @@ public interface CallLink extends AutoCloseable {
         /** This gateway has begun to meet a round of the call's needs, or has ended that. */
         void meeting(boolean underWay);
 
-        /** This gateway has left some of the call's needs to the replica, so a refusal may be that replica's fault alone. */
-        void declinedNeeds();
-
         /** The replica has found the call to be costly, or its large answer has begun to arrive. */
         void turnedCostly();
 

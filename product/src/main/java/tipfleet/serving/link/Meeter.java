@@ -14,17 +14,11 @@ public interface Meeter {
         }
 
         @Override
-        public CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
+        public CompletableFuture<ByteBuffer> meet(
+                byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
             return CompletableFuture.failedFuture(new IllegalStateException("this gateway meets no needs"));
         }
     };
-
-    /**
-     * A round's supplies, encoded.
-     *
-     * @param declinedAny whether some of its needs are left to the replica
-     */
-    record Met(ByteBuffer supplies, boolean declinedAny) {}
 
     /** If not, replicas are told to meet their needs by themselves. Every frame asks. */
     boolean readsArchive();
@@ -32,7 +26,7 @@ public interface Meeter {
     /**
      * Meets one round of one call's needs, as the replica has encoded them.
      *
-     * @return the supplies, on any thread. A failure makes them all unavailable. The link cancels it if the call ends first
+     * @return the encoded supplies, on any thread. A failure makes them all unavailable. The link cancels it if the call ends first
      */
-    CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos);
+    CompletableFuture<ByteBuffer> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos);
 }

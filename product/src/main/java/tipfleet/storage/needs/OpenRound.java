@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveBusyException;
+import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.RangeRead;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.search.Findings;
@@ -83,14 +84,13 @@ final class OpenRound {
     /**
      * Reads a range of an object, and fails only with {@link Unmet}.
      *
-     * @param onError what it means if the archive promptly answers with an error. A read that only runs out of time says that the archive
-     *     is busy, and examining the object or reading it from elsewhere would add to that
+     * @param onError what it means if the archive answers with an error. A read that lasts until its deadline says only that the archive is
+     *     slow, and examining the object or reading it from elsewhere would add to that
      */
     CompletableFuture<byte[]> read(RangeReader archive, String key, long position, int length, Failure onError) {
         if (isOver() || !readMemory.tryAdd(length)) {
             return unmet(Failure.UNAVAILABLE);
         }
-        long startNanos = System.nanoTime();
         CompletableFuture<Optional<byte[]>> read =
                 archive.read(new RangeRead(key, position, length, client, deadlineNanos));
         var _ = result.whenComplete((_, _) -> read.cancel(false));
@@ -100,8 +100,7 @@ final class OpenRound {
                 result.complete(Collections.nCopies(needs, Failure.UNAVAILABLE));
             }
             if (failure != null) {
-                boolean prompt = System.nanoTime() - startNanos < (deadlineNanos - startNanos) / 2 && !result.isDone();
-                throw new Unmet(prompt ? onError : Failure.UNAVAILABLE);
+                throw new Unmet(isOver() ? Failure.UNAVAILABLE : onError);
             }
             return found.orElseThrow(() -> new Unmet(Failure.MISSING));
         });
@@ -114,7 +113,7 @@ final class OpenRound {
     }
 
     private boolean isOver() {
-        return result.isDone() || System.nanoTime() - deadlineNanos >= 0;
+        return result.isDone() || new Deadline(deadlineNanos).hasPassed();
     }
 
     private static <T> CompletableFuture<T> unmet(Failure failure) {

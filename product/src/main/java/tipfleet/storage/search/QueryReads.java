@@ -42,6 +42,7 @@ public final class QueryReads {
     private @Nullable Map<Object, Object> notes;
     private @Nullable Supplies supplies;
     private @Nullable Round round;
+    private volatile @Nullable Round lastTaken;
     private @Nullable Waiter waiter;
     private boolean inStep;
     private long keptBytes;
@@ -76,9 +77,16 @@ public final class QueryReads {
         Round taken = round;
         round = null;
         if (taken != null) {
+            lastTaken = taken;
             beginWaiting();
         }
         return taken;
+    }
+
+    /** Whether the call's link has failed the last round, or has yet to answer it. Any thread may ask. */
+    public boolean isOwedByLink() {
+        Round last = lastTaken;
+        return last != null && last.isOwedByLink();
     }
 
     public void learn(Round ended, List<Supply> met) {

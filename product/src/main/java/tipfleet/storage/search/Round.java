@@ -29,6 +29,7 @@ public final class Round {
 
     private volatile @Nullable CompletableFuture<List<Supply>> asked;
     private volatile int metHere;
+    private volatile boolean owedByLink;
 
     public List<Need> needs() {
         return needs;
@@ -54,6 +55,11 @@ public final class Round {
         return metHere;
     }
 
+    /** Whether the call's link has failed one of the needs, or has yet to answer. A need that it has declined is not its fault. */
+    boolean isOwedByLink() {
+        return owedByLink;
+    }
+
     /**
      * Sends the needs to the call's link, and those that it declines to the replica's own source. It never blocks.
      *
@@ -68,6 +74,7 @@ public final class Round {
             metHere = link == null ? 0 : needs.size();
             met = ask(Objects.requireNonNull(own), needs, client, deadlineNanos);
         } else {
+            owedByLink = true;
             met = ask(link, needs, client, deadlineNanos)
                     .thenCompose(supplies -> meetDeclined(supplies, client, deadlineNanos));
         }
@@ -143,7 +150,9 @@ public final class Round {
             List<Supply> supplies, InetAddress client, long deadlineNanos) {
         if (supplies.size() != needs.size()) {
             throw new IllegalStateException(needs.size() + " needs were met with " + supplies.size() + " supplies");
-        } else if (!supplies.contains(Supply.Failure.DECLINED)) {
+        }
+        owedByLink = supplies.contains(Supply.Failure.UNAVAILABLE);
+        if (!supplies.contains(Supply.Failure.DECLINED)) {
             return CompletableFuture.completedFuture(supplies);
         }
         List<Need> declined = new ArrayList<>();

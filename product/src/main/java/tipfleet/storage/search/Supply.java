@@ -23,7 +23,7 @@ public sealed interface Supply {
         UNAVAILABLE,
         /** The archive answered that it has no such part or block. The replica may know only of runs that have been replaced. */
         MISSING,
-        /** The part failed its checks, or the archive promptly answered the read with an error. The replica has the object examined. */
+        /** The part failed its checks, or the archive answered the read with an error. The replica has the object examined. */
         SUSPECT,
         /** A gateway cannot read the archive, or finds the object missing or damaged there. The replica meets it by itself. */
         DECLINED

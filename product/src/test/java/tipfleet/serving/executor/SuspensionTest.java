@@ -151,6 +151,25 @@ class SuspensionTest {
         }
 
         assertThat(caller.outcome()).isEqualTo("history_unavailable");
+        assertThat(caller.refusal).isEqualTo(Refusals.NEEDS_UNMET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatFailsADeclinedNeedDoesNotBlameItsGateway(boolean costly) {
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(costly ? 1 << 20 : 0);
+            own.readArchive(1);
+        };
+        link.supply = _ -> Supply.Failure.DECLINED;
+        own.supply = _ -> Supply.Failure.UNAVAILABLE;
+        link.release();
+        own.release();
+
+        Caller caller = ask(OLD);
+
+        assertThat(caller.outcome()).isEqualTo("history_unavailable");
+        assertThat(caller.refusal).isEqualTo(Refusals.NO_HISTORY);
     }
 
     @ParameterizedTest
@@ -164,6 +183,7 @@ class SuspensionTest {
         eventually().until(() -> replica.gate.pins() == 0);
         assertThat(link.rounds).allMatch(round -> round.result().isCancelled());
         assertThat(caller.outcome()).isEqualTo("history_unavailable");
+        assertThat(caller.refusal).isEqualTo(Refusals.NEEDS_UNMET);
     }
 
     @Test
@@ -335,6 +355,7 @@ class SuspensionTest {
         private final NeedSource link;
         private final CompletableFuture<String> outcome = new CompletableFuture<>();
         volatile Runnable beforeReading = () -> {};
+        volatile Refused refusal;
         volatile boolean gone;
         volatile boolean waits;
         volatile boolean costly;
@@ -377,6 +398,7 @@ class SuspensionTest {
 
         @Override
         public void refused(Refused refused) {
+            refusal = refused;
             outcome.complete(refused.code());
         }
     }

@@ -129,8 +129,12 @@ final class SimulatedLink implements CallLink {
     private void supply(int id) {
         if (callers.containsKey(id)) {
             callers.get(id).meeting(false);
-            Runnable refuse = () -> end(id, caller -> caller.refused(Refusals.NO_HISTORY));
-            add(new Item(false, SimulatedReplica.RERUN_NANOS, fleet.needsFail ? refuse : () -> answer(id)));
+            Refused why = fleet.needsFail ? Refusals.NEEDS_UNMET : Refusals.NO_HISTORY;
+            Runnable refuse = () -> end(id, caller -> caller.refused(why));
+            add(new Item(
+                    false,
+                    SimulatedReplica.RERUN_NANOS,
+                    fleet.needsFail || replica.cutOff ? refuse : () -> answer(id)));
         }
     }
 

@@ -204,6 +204,16 @@ class SimulatedOverloadTest {
     }
 
     @Test
+    void aCallIsRetriedIfItsReplicaFailsNeedsThatTheGatewayLeftToIt() {
+        var fleet = new SimulatedFleet(seed, 2, 8, 2);
+        fleet.replicas.getFirst().cutOff = true;
+
+        assertCalm(runToItsEnd(fleet, 2, 0.1 * fleet.capacity()));
+        assertThat(sum(fleet.gateways, gateway -> gateway.forwarder.retries.sum()))
+                .isPositive();
+    }
+
+    @Test
     void aStallIsHedgedButLoadIsNot() {
         var fleet = new SimulatedFleet(seed, 2, 8, 6);
         double light = 0.2 * fleet.capacity();

@@ -36,6 +36,9 @@ final class SimulatedReplica {
     /** Whether it refuses every call at once, though it says that it is ready. */
     boolean damaged;
 
+    /** Whether it fails every call that has had needs, as when those were left to it and it is cut off from the archive. */
+    boolean cutOff;
+
     long calls;
     long callsFromOtherZones;
     long frames;

@@ -53,9 +53,6 @@ final class LinkedPair implements AutoCloseable, Meeter {
         public void meeting(boolean underWay) {}
 
         @Override
-        public void declinedNeeds() {}
-
-        @Override
         public void turnedCostly() {}
 
         @Override
@@ -114,10 +111,10 @@ final class LinkedPair implements AutoCloseable, Meeter {
     }
 
     @Override
-    public CompletableFuture<Met> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
+    public CompletableFuture<ByteBuffer> meet(byte[] needs, String replicaId, InetAddress client, long deadlineNanos) {
         var meeting = new Meeting(Unpooled.wrappedBuffer(needs), new CompletableFuture<>());
         meetings.add(meeting);
-        CompletableFuture<Met> met = meeting.supplies().thenApply(bytes -> new Met(ByteBuffer.wrap(bytes), false));
+        CompletableFuture<ByteBuffer> met = meeting.supplies().thenApply(ByteBuffer::wrap);
         var _ = met.whenComplete((_, _) -> meeting.supplies().cancel(false));
         return met;
     }
