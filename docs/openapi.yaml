@@ -26,12 +26,15 @@ paths:
       tags: [queries]
       summary: The tip's header
       parameters:
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Header'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/at:
@@ -42,6 +45,7 @@ paths:
       parameters:
         - {name: time, in: query, required: true, description: Seconds since 1970., schema: {$ref: '#/components/schemas/Count'}}
         - {name: closest, in: query, schema: {type: string, enum: [before, after], default: before}}
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -49,6 +53,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/{block}:
@@ -57,7 +62,8 @@ paths:
       tags: [queries]
       summary: The header of a block on the tip's chain
       parameters:
-        - $ref: '#/components/parameters/BlockOrMark'
+        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -65,6 +71,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/{block}/transactions:
@@ -77,6 +84,7 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -95,6 +103,7 @@ paths:
       summary: A transaction on the tip's chain, and its place
       parameters:
         - $ref: '#/components/parameters/Hash'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -102,6 +111,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transactions/{hash}/receipt:
@@ -111,6 +121,7 @@ paths:
       summary: A transaction's outcome
       parameters:
         - $ref: '#/components/parameters/Hash'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -118,6 +129,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transactions/{hash}/logs:
@@ -130,10 +142,33 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Logs'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/transactions/{hash}/transfers:
+    get:
+      operationId: listTransactionTransfers
+      tags: [queries]
+      summary: A transaction's transfers of every kind, in their order
+      parameters:
+        - $ref: '#/components/parameters/Hash'
+        - $ref: '#/components/parameters/Order'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
+        - $ref: '#/components/parameters/IfNoneMatch'
+        - $ref: '#/components/parameters/LedgerAfter'
+      responses:
+        '200': {$ref: '#/components/responses/Transfers'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
@@ -149,6 +184,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Addresses'
         - $ref: '#/components/parameters/Height'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -156,6 +192,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}:
@@ -166,6 +203,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Address'
         - $ref: '#/components/parameters/Height'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -173,6 +211,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}/transactions:
@@ -187,12 +226,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Transactions'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -203,7 +244,8 @@ paths:
       tags: [queries]
       summary: All that a block's successful transactions paid and transferred, in block order
       parameters:
-        - $ref: '#/components/parameters/BlockOrMark'
+        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
@@ -211,6 +253,7 @@ paths:
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transactions:
@@ -224,12 +267,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Transactions'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -241,12 +286,15 @@ paths:
       summary: How many transactions an account's history has
       parameters:
         - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/HistoryCount'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}/assets:
@@ -261,12 +309,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Assets'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -284,12 +334,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Transfers'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -310,12 +362,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/PlacedLogs'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -328,12 +382,15 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Address'
         - {name: asset, in: query, required: true, explode: true, schema: {type: array, minItems: 1, maxItems: 25, items: {$ref: '#/components/schemas/AnyCaseAddress'}}}
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/TokenBalances'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/stream:
@@ -378,7 +435,7 @@ paths:
     post:
       operationId: callEthereum
       tags: [queries]
-      summary: Ethereum JSON-RPC; a whole batch is answered from one tip
+      summary: Ethereum JSON-RPC; a whole batch is answered from one tip. A POST to / does the same
       parameters:
         - $ref: '#/components/parameters/LedgerAfter'
         - {name: lost, in: query, description: Answer from the dead branch while the ledger is lost., schema: {type: string, enum: [serve]}}
@@ -457,7 +514,7 @@ paths:
     get:
       operationId: getIndex
       tags: [queries]
-      summary: A page that says what this port serves
+      summary: A page that says what this port serves. A POST or a WebSocket here is as at /rpc
       responses:
         '200':
           description: HTML.
@@ -494,12 +551,14 @@ paths:
         - $ref: '#/components/parameters/Order'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
       responses:
         '200': {$ref: '#/components/responses/Headers'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '413': {$ref: '#/components/responses/TooMuch'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -896,19 +955,20 @@ components:
       name: block
       in: path
       required: true
-      description: A decimal height, or a hash.
-      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64})$'}
-    BlockOrMark:
-      name: block
-      in: path
-      required: true
-      description: A decimal height, a hash, `earliest` for the fleet's first block, or one of the ledger's marks.
-      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|earliest|safe|finalized)$'}
+      description: A decimal height, a hash, `latest`, `earliest` for the fleet's first block, or one of the ledger's marks.
+      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|latest|earliest|safe|finalized)$'}
     Height:
       name: height
       in: query
-      description: The block that the state is as of, by decimal height, hash or mark. It is the tip by default.
-      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|earliest|safe|finalized)$'}
+      description: The block that the state is as of, by decimal height, hash, `latest` or mark. It is the tip by default, and cannot go with `at`.
+      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|latest|earliest|safe|finalized)$'}
+    At:
+      name: at
+      in: query
+      description: >-
+        HEIGHT:HASH of one of the 16 newest blocks of the tip's chain. `data` then leaves out all later blocks, and has `asOf`. A higher block is refused with
+        ahead_of_tip, an older one gets 409 block_too_old, and another hash at that height 409 block_abandoned.
+      schema: {type: string, pattern: '^[0-9]+:0[xX][0-9a-fA-F]{64}$'}
     Before: {name: before, in: query, description: Only heights below this., schema: {$ref: '#/components/schemas/Count'}}
     After: {name: after, in: query, description: Only heights above this., schema: {$ref: '#/components/schemas/Count'}}
     Hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
@@ -1079,7 +1139,7 @@ components:
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
     Absent:
-      description: At this tip there is no such thing (404), or a fork took away the cursor's block (409).
+      description: At this tip there is no such thing (404), or a fork took away the block of the cursor or of `at`, or that of `at` is too old (409).
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
@@ -1199,6 +1259,7 @@ components:
         parent: {$ref: '#/components/schemas/Hash'}
         time: {$ref: '#/components/schemas/Count'}
         transactionCount: {$ref: '#/components/schemas/Count'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     HeaderPage:
       type: object
       required: [items, next]
@@ -1206,6 +1267,7 @@ components:
         items: {type: array, items: {$ref: '#/components/schemas/Header'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     HistoryFrom:
       description: The height of the fleet's first block. It is given if that is above 0, and the ledger's older blocks could change this answer.
       type: integer
@@ -1228,6 +1290,7 @@ components:
         blockHash: {$ref: '#/components/schemas/Hash'}
         blockTime: {$ref: '#/components/schemas/Count'}
         index: {$ref: '#/components/schemas/Count'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     TransactionPage:
       type: object
       required: [items, next]
@@ -1235,6 +1298,7 @@ components:
         items: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     Transfer:
       description: A token's transfer, or with a null asset, a payment that a contract made.
       type: object
@@ -1257,6 +1321,7 @@ components:
         blockHash: {$ref: '#/components/schemas/Hash'}
         blockTime: {$ref: '#/components/schemas/Count'}
         index: {$ref: '#/components/schemas/Count'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     Log:
       description: A log as it was published, with hex for numbers.
       type: object
@@ -1272,6 +1337,7 @@ components:
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Log'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     Account:
       type: object
       required: [address, balance, nonce]
@@ -1299,6 +1365,7 @@ components:
         blockHeight: {$ref: '#/components/schemas/Count'}
         blockHash: {$ref: '#/components/schemas/Hash'}
         items: {type: array, items: {$ref: '#/components/schemas/Payment'}}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     TransferKind: {type: string, enum: [payment, coin, creation, token, wrap, unwrap, erc721, erc1155]}
     Asset: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$', description: "A token's contract, or null for the ledger's own coin."}
     Payment:
@@ -1326,6 +1393,7 @@ components:
       properties:
         count: {$ref: '#/components/schemas/Count'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     HeldAssetPageAnswer:
       type: object
       required: [block, data]
@@ -1339,6 +1407,7 @@ components:
         items: {type: array, items: {$ref: '#/components/schemas/HeldAsset'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     PlacedTransferPageAnswer:
       type: object
       required: [block, data]
@@ -1352,6 +1421,7 @@ components:
         items: {type: array, items: {$ref: '#/components/schemas/PlacedTransfer'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     PlacedLogPageAnswer:
       type: object
       required: [block, data]
@@ -1365,6 +1435,7 @@ components:
         items: {type: array, items: {$ref: '#/components/schemas/PlacedLog'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
         historyFrom: {$ref: '#/components/schemas/HistoryFrom'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     HeldAsset:
       type: object
       required: [asset]
@@ -1413,6 +1484,7 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/TokenBalance'}}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     TokenBalance:
       description: A member is null if the contract has no such function.
       type: object

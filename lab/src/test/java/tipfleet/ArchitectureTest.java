@@ -109,11 +109,12 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** Caches tell queries apart by their class and their read. */
+    /** Caches tell queries apart by their read and their form, which is their class unless they say more. */
     @Test
-    void aRestQueryHoldsNothingButItsRead() {
+    void aRestQueryHoldsNothingButItsReadUnlessItGivesItsForm() {
         assertThat(CLASSES.get(Route.Query.class).getAllSubclasses())
-                .filteredOn(query -> !query.isInterface())
+                .filteredOn(query ->
+                        !query.isInterface() && query.tryGetMethod("form").isEmpty())
                 .isNotEmpty()
                 .allSatisfy(query ->
                         assertThat(query.reflect().getRecordComponents()).hasSize(1));

@@ -58,6 +58,12 @@ public record Call(
         return rpc(innerBody, innerPosition, client, deadline).tracedBy(trace);
     }
 
+    /** The same for a REST query, whose target must be well formed. */
+    public Call innerGet(String innerTarget) {
+        var query = (Route.Query<?>) Router.route(HttpMethod.GET, innerTarget);
+        return new Call(query, innerTarget, "", Bytes.EMPTY, client, deadline);
+    }
+
     /** What a whole request asks for. A gateway and its replica each find it in this way. */
     public static Route routeOf(HttpMethod method, String target, Bytes body) {
         BlockName block = target.startsWith(HAS_PASSED) ? BlockName.parse(target.substring(HAS_PASSED.length())) : null;

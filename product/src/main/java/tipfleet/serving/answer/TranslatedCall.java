@@ -38,6 +38,8 @@ public final class TranslatedCall implements Recipient {
     private static void take(RpcStep step, @Nullable TipName tip, Backend backend, Call call, Recipient client) {
         switch (step) {
             case RpcStep.Done(Answer answer) -> client.answered(tip, answer);
+            case RpcStep.Get get ->
+                backend.answer(call.innerGet(get.target()), new TranslatedCall(backend, call, client, get.then()));
             case RpcStep.Ask ask ->
                 backend.answer(
                         call.innerRpc(ask.body().array(), ask.position()),

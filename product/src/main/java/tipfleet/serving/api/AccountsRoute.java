@@ -24,7 +24,7 @@ record AccountsRoute(AccountsRead read) implements Route.Rest<StateAsOf<List<Acc
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("address " + (addresses.size() + 1) + ": " + e.getMessage(), e);
         }
-        return new AccountsRoute(new AccountsRead(addresses, parameters.asOf()));
+        return PastStateRoute.of(parameters, block -> new AccountsRoute(new AccountsRead(addresses, block)));
     }
 
     @Override
@@ -33,6 +33,6 @@ record AccountsRoute(AccountsRead read) implements Route.Rest<StateAsOf<List<Acc
                 found.state(),
                 (account, out) -> RestObjects.openAccount(account, out).raw("}"),
                 json);
-        RestObjects.endAsOf(read.asOf(), found.block(), json);
+        json.raw("}");
     }
 }

@@ -9,7 +9,7 @@ import tipfleet.serving.query.Read;
  */
 public record AnswerKey(Read<?> read, Object form) {
     public static AnswerKey of(Route.Query<?> query) {
-        return new AnswerKey(query.read(), query.getClass());
+        return new AnswerKey(query.read(), query.form());
     }
 
     // Written out, since the generated methods took ten times as long over nested records: see journal/query-layer.md.

@@ -7,13 +7,15 @@ import tipfleet.serving.query.Page;
 import tipfleet.serving.query.Paging;
 import tipfleet.storage.store.StoredTransaction;
 
-/** A page of a block's transactions. It takes no tag, which could mean another block on the next page. */
+/** A page of a block's transactions. A tag may mean another block by the next page, so that keeps to its cursor's block. */
 record BlockTransactionsRoute(BlockTransactionsRead read) implements Route.Rest<Page<StoredTransaction>> {
     static Route parse(RestTarget target) {
-        BlockId block = target.key("block", Parameters::heightOrHash);
+        BlockId block = target.key("block", Parameters::blockId);
         Paging paging = target.pageParameters().inOrder(Cursor.ListName.BLOCK_TRANSACTIONS);
         Cursor cursor = paging.cursor();
-        if (cursor != null
+        if (cursor != null && block instanceof BlockId.Tag) {
+            block = new BlockId.ByHash(cursor.block().hash());
+        } else if (cursor != null
                 && !block.equals(new BlockId.ByHeight(cursor.block().height()))
                 && !block.equals(new BlockId.ByHash(cursor.block().hash()))) {
             throw new IllegalArgumentException("cursor: it belongs to another block");

@@ -28,7 +28,11 @@ public final class Bodies {
     /** Runs the query, and renders what it finds. */
     <T> Answer answer(Route.Rest<T> query, ChainView chain) {
         return answer(query.read().run(chain), chain, found -> {
-            query.render(found, beginData(chain.tip()));
+            query.render(found, beginData(chain.servedTip()));
+            BlockHeader at = chain.at();
+            if (at != null) {
+                RestObjects.addAsOf(BlockName.of(at), json);
+            }
             return new Answer(Status.OK, json.raw("}").finish());
         });
     }
@@ -36,13 +40,12 @@ public final class Bodies {
     <T> Answer answer(Lookup<T> lookup, ChainView chain, Function<T, Answer> ifFound) {
         return switch (lookup) {
             case Lookup.Found<T>(T found) -> ifFound.apply(found);
-            case Lookup.Absent<T>(Absence why) -> {
-                RestAbsence absence = RestAbsence.of(why, chain);
-                yield new Answer(
-                        absence.status(),
-                        absence(chain.tip(), absence.code(), absence.message(), absence.historyFrom()));
-            }
+            case Lookup.Absent<T>(Absence why) -> absent(RestAbsence.of(why, chain), chain);
         };
+    }
+
+    Answer absent(RestAbsence why, ChainView chain) {
+        return new Answer(why.status(), absence(chain.servedTip(), why.code(), why.message(), why.historyFrom()));
     }
 
     public ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor, boolean tooOld) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.query.BlockId;
+import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.Cursor;
 import tipfleet.serving.query.Heights;
 import tipfleet.serving.query.LogPattern;
@@ -43,23 +44,28 @@ final class Parameters {
                 names.add(name);
                 values.add(equals < 0 ? "" : decode(query.substring(equals + 1, to)));
             } else if (from < to && !name.startsWith("_")) {
-                throw new IllegalArgumentException("query string: unknown parameter; this route takes "
-                        + (known.length == 0 ? "none" : String.join(", ", known)));
+                throw new IllegalArgumentException(
+                        "query string: unknown parameter; this route takes " + String.join(", ", known));
             }
         }
     }
 
     /** The page of a list that is newest first unless the client asks otherwise. */
     Paging newestFirst(Cursor.ListName list) {
-        return paging(list, false);
+        return paging(list, false, DEFAULT_LIMIT);
     }
 
     /** The same, for the parts of one block or transaction. */
     Paging inOrder(Cursor.ListName list) {
-        return paging(list, true);
+        return paging(list, true, DEFAULT_LIMIT);
     }
 
-    private Paging paging(Cursor.ListName usual, boolean usuallyAscending) {
+    /** The same, with as many as a page can hold unless the client asks for fewer. */
+    Paging allInOrder(Cursor.ListName list) {
+        return paging(list, true, MAX_LIMIT);
+    }
+
+    private Paging paging(Cursor.ListName usual, boolean usuallyAscending, int usualLimit) {
         boolean ascending = either("order", "asc", "desc", usuallyAscending);
         Cursor.ListName list = ascending == usuallyAscending ? usual : usual.reversed();
         Long limit = getUnlessEmpty("limit", text -> number(text, 1, MAX_LIMIT, "expected 1 to " + MAX_LIMIT));
@@ -67,7 +73,7 @@ final class Parameters {
                 list,
                 heights(),
                 ascending,
-                limit == null ? DEFAULT_LIMIT : limit.intValue(),
+                limit == null ? usualLimit : limit.intValue(),
                 getUnlessEmpty("cursor", text -> Cursor.parse(list, text)));
     }
 
@@ -94,12 +100,17 @@ final class Parameters {
                 place -> getUnlessEmpty("topic" + place, text -> AnyOf.of(1 + place, List.of(text))));
     }
 
-    BlockId asOf() {
-        return Objects.requireNonNullElse(get("height", Parameters::blockId), BlockId.Tag.LATEST);
+    static BlockName blockName(String text) {
+        BlockName name = BlockName.parse(text);
+        if (name == null) {
+            throw new IllegalArgumentException("expected a block's height, a colon and its hash");
+        }
+        return name;
     }
 
     static BlockId blockId(String text) {
         return switch (text) {
+            case "latest" -> BlockId.Tag.LATEST;
             case "earliest" -> BlockId.Tag.EARLIEST;
             case "safe" -> BlockId.Tag.SAFE;
             case "finalized" -> BlockId.Tag.FINALIZED;
@@ -107,11 +118,15 @@ final class Parameters {
         };
     }
 
-    static BlockId heightOrHash(String text) {
+    private static BlockId heightOrHash(String text) {
         if (text.regionMatches(true, 0, "0x", 0, 2)) {
             return new BlockId.ByHash(Hash.parse(text));
         }
-        return new BlockId.ByHeight(number(text, 0, Long.MAX_VALUE, "expected a height, or 0x and 64 hex digits"));
+        return new BlockId.ByHeight(number(
+                text,
+                0,
+                Long.MAX_VALUE,
+                "expected a height, or 0x and 64 hex digits, or latest, safe, finalized or earliest"));
     }
 
     List<String> all(String name) {
@@ -126,11 +141,11 @@ final class Parameters {
 
     /** The parameter's value, or null if it is not given. */
     <T> @Nullable T get(String name, Function<String, T> parser) {
-        List<String> given = all(name);
-        if (given.size() > 1) {
+        int place = names.indexOf(name);
+        if (place != names.lastIndexOf(name)) {
             throw new IllegalArgumentException(name + ": given more than once");
         }
-        return given.isEmpty() ? null : field(name, given.getFirst(), parser);
+        return place < 0 ? null : field(name, values.get(place), parser);
     }
 
     <T> T require(String name, Function<String, T> parser) {

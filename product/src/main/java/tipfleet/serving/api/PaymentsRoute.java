@@ -1,5 +1,6 @@
 package tipfleet.serving.api;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.BlockName;
@@ -22,7 +23,9 @@ record PaymentsRoute(PaymentsRead read) implements Route.Query<PaymentsRead.Part
                 ? read.run(chain)
                 : new PaymentsRead(read.block(), resumed.firstIndex()).run(chain.resumedAt(resumed.block()));
         return bodies.answer(found, chain, part -> {
-            JsonOut json = resumed == null ? open(part.block(), bodies.beginData(chain.tip())) : new JsonOut();
+            JsonOut json = resumed == null
+                    ? open(part.block(), chain.at(), bodies.beginData(chain.servedTip()))
+                    : new JsonOut();
             items(part, json);
             if (part.endIndex() == part.block().transactionCount()) {
                 return new Answer(Status.OK, json.raw("]}}").finish());
@@ -33,9 +36,10 @@ record PaymentsRoute(PaymentsRead read) implements Route.Query<PaymentsRead.Part
         });
     }
 
-    private static JsonOut open(BlockHeader block, JsonOut json) {
+    private static JsonOut open(BlockHeader block, @Nullable BlockHeader at, JsonOut json) {
         json.raw("{\"blockHeight\":").number(block.height());
-        return json.raw(",\"blockHash\":").hex(block.hash()).raw(",\"items\":[");
+        json.raw(",\"blockHash\":").hex(block.hash());
+        return (at == null ? json : RestObjects.asOf(BlockName.of(at), json)).raw(",\"items\":[");
     }
 
     private static void items(PaymentsRead.Part part, JsonOut json) {

@@ -11,15 +11,16 @@ public record RestAbsence(
         String code,
         String message,
         @Nullable Long historyFrom) {
-    private static final String NO_BLOCK = "no such block on the tip's chain";
 
     public static RestAbsence of(Absence why, ChainView chain) {
         Long historyFrom = chain.historyFrom();
+        String noBlock =
+                chain.at() == null ? "no such block on the tip's chain" : "no such block up to the one in `at`";
         return switch (why) {
-            case ABOVE_TIP, NO_PENDING_BLOCK -> notFound(NO_BLOCK, null);
+            case ABOVE_TIP, NO_PENDING_BLOCK -> notFound(noBlock, null);
             case BEFORE_FIRST_BLOCK ->
                 historyFrom == null
-                        ? notFound(NO_BLOCK, null)
+                        ? notFound(noBlock, null)
                         : new RestAbsence(
                                 Status.NOT_FOUND,
                                 "before_first_block",
@@ -27,8 +28,13 @@ public record RestAbsence(
                                 historyFrom);
             case NO_MARK, MARK_BEFORE_FIRST_BLOCK ->
                 notFound("the ledger's publisher has given no stored block that mark yet", null);
-            case UNKNOWN_BLOCK -> notFound(NO_BLOCK, historyFrom);
-            case UNKNOWN_TRANSACTION -> notFound("no such transaction on the tip's chain", historyFrom);
+            case UNKNOWN_BLOCK -> notFound(noBlock, historyFrom);
+            case UNKNOWN_TRANSACTION ->
+                notFound(
+                        chain.at() == null
+                                ? "no such transaction on the tip's chain"
+                                : "no such transaction up to the block in `at`",
+                        historyFrom);
             case STATE_INCOMPLETE ->
                 new RestAbsence(
                         Status.NOT_FOUND,
@@ -43,12 +49,12 @@ public record RestAbsence(
                                 + " tokens; page through /v1/transfers?account= instead",
                         null);
             case CURSOR_ABANDONED ->
-                new RestAbsence(
-                        Status.CONFLICT,
-                        "cursor_abandoned",
-                        "a fork took away the cursor's block; start again from the first page",
-                        null);
+                conflict("cursor_abandoned", "a fork took away the cursor's block; start again from the first page");
         };
+    }
+
+    static RestAbsence conflict(String code, String message) {
+        return new RestAbsence(Status.CONFLICT, code, message, null);
     }
 
     private static RestAbsence notFound(String message, @Nullable Long historyFrom) {

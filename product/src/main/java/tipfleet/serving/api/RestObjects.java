@@ -10,7 +10,6 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
-import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.Page;
 import tipfleet.serving.query.Placed;
@@ -68,12 +67,14 @@ final class RestObjects {
         return json.raw("\",\"nonce\":").raw(Long.toUnsignedString(account.nonce()));
     }
 
-    /** Ends an object with the block that its state is of, if the client named one. */
-    static void endAsOf(BlockId asked, BlockHeader block, JsonOut json) {
-        if (asked != BlockId.Tag.LATEST) {
-            name(BlockName.of(block), json.raw(",\"asOf\":"));
-        }
-        json.raw("}");
+    /** Adds to the object that has just ended the block that it is as of. */
+    static void addAsOf(BlockName block, JsonOut json) {
+        json.truncate(json.length() - 1);
+        asOf(block, json).raw("}");
+    }
+
+    static JsonOut asOf(BlockName block, JsonOut json) {
+        return name(block, json.raw(",\"asOf\":"));
     }
 
     static void transaction(StoredTransaction stored, JsonOut json) {

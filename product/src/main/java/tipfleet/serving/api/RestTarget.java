@@ -1,18 +1,41 @@
 package tipfleet.serving.api;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.query.BlockName;
 
 /**
  * What a route parses. A mistake throws {@link IllegalArgumentException}, as in {@link Parameters}.
- *
- * @param segment what the path has in place of its pattern's star
  */
-record RestTarget(String segment, String query) {
+final class RestTarget {
+    private static final String AT = "at";
+
+    private final String segment;
+    private final String query;
+    private @Nullable BlockName at;
+
+    RestTarget(String segment, String query) {
+        this.segment = segment;
+        this.query = query;
+    }
+
+    /** What the path has in place of its pattern's star. */
+    String segment() {
+        return segment;
+    }
+
+    /** The block in {@code at=}, once the route has read its {@link #parameters}. */
+    @Nullable
+    BlockName at() {
+        return at;
+    }
+
     <T> T key(String name, Function<String, T> parser) {
         return Parameters.field(name, segment, parser);
     }
@@ -25,7 +48,17 @@ record RestTarget(String segment, String query) {
         return key("address", Address::parse);
     }
 
-    Parameters parameters(String... known) {
+    /** Every query takes {@code at} beside its own, and the {@link Router} applies it. */
+    Parameters parameters(String... own) {
+        String[] known = Arrays.copyOf(own, own.length + 1);
+        known[own.length] = AT;
+        Parameters parameters = new Parameters(query, known);
+        at = parameters.get(AT, Parameters::blockName);
+        return parameters;
+    }
+
+    /** For a route that is no query. */
+    Parameters parametersWithoutAt(String... known) {
         return new Parameters(query, known);
     }
 

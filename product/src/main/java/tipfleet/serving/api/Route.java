@@ -25,6 +25,11 @@ public sealed interface Route {
             return read == null ? CostClass.SCAN : read.cost();
         }
 
+        /** The same request with {@code at=}. Throws {@link IllegalArgumentException} if it takes none. */
+        default Gated pinnedTo(BlockName at) {
+            throw new IllegalArgumentException("at: this route does not take it");
+        }
+
         /** The body of an HTTP 429, for a dialect whose clients would not understand the usual refusal. */
         default @Nullable ByteBuffer refusal(Refused refused) {
             return null;
@@ -35,13 +40,23 @@ public sealed interface Route {
     sealed interface Ungated extends Route {}
 
     /**
-     * A query that a replica answers. Each kind is a record of nothing but its read.
+     * A query that a replica answers. Caches tell queries apart by their read and their {@link #form}.
      *
      * @param <T> what its read finds
      */
     non-sealed interface Query<T> extends Gated {
         @Override
         Read<T> read();
+
+        /** Whatever decides the answer's bytes beside the read. A query that holds more than its read must give that too. */
+        default Object form() {
+            return getClass();
+        }
+
+        @Override
+        default Gated pinnedTo(BlockName at) {
+            return new AtRoute<>(this, at);
+        }
 
         /** Runs the read. The position is empty, unless this query's last answer was a {@link Turn}. */
         Answer answer(ChainView chain, String position, Bodies bodies);

@@ -20,6 +20,7 @@ public final class Router {
             Map.entry("/v1/transactions/*", TransactionRoute::parse),
             Map.entry("/v1/transactions/*/receipt", ReceiptRoute::parse),
             Map.entry("/v1/transactions/*/logs", TransactionLogsRoute::parse),
+            Map.entry("/v1/transactions/*/transfers", TransactionTransfersRoute::parse),
             Map.entry("/v1/accounts", AccountsRoute::parse),
             Map.entry("/v1/accounts/*", AccountRoute::parse),
             Map.entry("/v1/accounts/*/transactions", HistoryRoute::parse),
@@ -38,6 +39,7 @@ public final class Router {
 
     private static final String VERSION = "/v1/";
     private static final String READ_METHODS = "GET, HEAD, OPTIONS";
+    private static final String ROOT_METHODS = "GET, HEAD, POST, OPTIONS";
     private static final String RPC_METHODS = "POST, OPTIONS";
 
     private static final Route UNKNOWN = new Route.Rejected(
@@ -57,18 +59,23 @@ public final class Router {
         if (route.equals(UNKNOWN)) {
             return route;
         }
+        boolean root = route.equals(Documents.INDEX);
+        if (root && method.equals(HttpMethod.POST)) {
+            // Clients are often given only a node's host.
+            return Route.Rpc.UNPARSED;
+        }
         boolean rpc = route instanceof Route.Rpc;
         if (rpc ? method.equals(HttpMethod.POST) : method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
             return route;
         }
-        String allowed = rpc ? RPC_METHODS : READ_METHODS;
+        String allowed = root ? ROOT_METHODS : rpc ? RPC_METHODS : READ_METHODS;
         return method.equals(HttpMethod.OPTIONS) ? new Route.Preflight(allowed) : new Route.WrongMethod(allowed);
     }
 
     /** The stream for a client that reconnects. Its last event's id is newer than anything in its URL. */
     public static Route resumed(Route.Stream stream, String lastEventId) {
         try {
-            return new Route.Stream(stream.everyBlock(), field("Last-Event-ID", lastEventId, Router::blockName));
+            return new Route.Stream(stream.everyBlock(), field("Last-Event-ID", lastEventId, Parameters::blockName));
         } catch (IllegalArgumentException e) {
             return Route.Rejected.badRequest(String.valueOf(e.getMessage()));
         }
@@ -97,23 +104,17 @@ public final class Router {
     }
 
     private static Route parse(String pattern, RestTarget target) {
-        return ROUTES.getOrDefault(pattern, _ -> UNKNOWN).apply(target);
+        Route route = ROUTES.getOrDefault(pattern, _ -> UNKNOWN).apply(target);
+        BlockName at = target.at();
+        return at == null ? route : ((Route.Gated) route).pinnedTo(at);
     }
 
     private static Route stream(RestTarget target) {
-        Parameters parameters = target.parameters("blocks", "after");
+        Parameters parameters = target.parametersWithoutAt("blocks", "after");
         String blocks = parameters.get("blocks", Function.identity());
         if (blocks != null && !blocks.equals("all")) {
             throw new IllegalArgumentException("blocks: expected all");
         }
-        return new Route.Stream(blocks != null, parameters.get("after", Router::blockName));
-    }
-
-    private static BlockName blockName(String text) {
-        BlockName name = BlockName.parse(text);
-        if (name == null) {
-            throw new IllegalArgumentException("expected a block's height, a colon and its hash");
-        }
-        return name;
+        return new Route.Stream(blocks != null, parameters.get("after", Parameters::blockName));
     }
 }

@@ -14,6 +14,9 @@ public sealed interface RpcStep {
      */
     record Ask(Bytes body, String position, BiFunction<@Nullable BlockName, Answer, RpcStep> then) implements RpcStep {}
 
+    /** Makes a REST query of the replicas. The function is as for {@link Ask}. */
+    record Get(String target, BiFunction<@Nullable BlockName, Answer, RpcStep> then) implements RpcStep {}
+
     /** Makes a request whose reply is the client's answer, or a part of it. */
     static RpcStep passOn(Bytes body, String position) {
         return new Ask(body, position, (_, reply) -> new Done(reply));

@@ -26,7 +26,7 @@ record TransfersRoute(EventsRead<AssetTransfer> read) implements Route.Rest<Page
         RestObjects.page(found, TransfersRoute::item, json);
     }
 
-    private static void item(Placed<AssetTransfer> transfer, JsonOut json) {
+    static void item(Placed<AssetTransfer> transfer, JsonOut json) {
         RestObjects.openTransfer(transfer.item(), json);
         RestObjects.status(transfer.stored().transaction(), json);
         RestObjects.endAt(transfer, json);

@@ -102,9 +102,9 @@ final class ActionResults {
                 row -> place(row.stored())
                         .parties(row.item().from(), row.item().to())
                         .field("value", row.item().value())
-                        .field("type", "call")
                         .flag("isError", !row.stored().transaction().succeeded())
-                        .empty("contractAddress", "input", "gas", "gasUsed", "traceId", "errCode"));
+                        // Blocks do not say whether a contract paid by a call, a creation or its own destruction.
+                        .empty("type", "contractAddress", "input", "gas", "gasUsed", "traceId", "errCode"));
     }
 
     void tokens(Stream<Placed<AssetTransfer>> rows) {

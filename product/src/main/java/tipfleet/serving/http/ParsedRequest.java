@@ -36,6 +36,8 @@ record ParsedRequest(
     private static final int CALL_WEIGHT_BYTES = 384;
 
     ParsedRequest {
+        // JSON-RPC at the root goes on as /rpc, which is the only path that a replica of release 0.8.0 knows for it.
+        target = route instanceof Route.Rpc && !target.startsWith("/rpc") ? "/rpc" + target.substring(1) : target;
         body = route instanceof Route.Translated translated ? translated.calls() : body;
     }
 

@@ -49,6 +49,9 @@ public final class ChainView {
     /** The block of a result that goes on from an earlier part. Every name then stands for it. */
     private final @Nullable BlockHeader resumed;
 
+    /** The block that the request is pinned to. It then stands for the tip, and later blocks are left out. */
+    private final @Nullable BlockHeader at;
+
     private long blocksScanned;
     private long transactionsRead;
     private long bytesRead;
@@ -62,20 +65,32 @@ public final class ChainView {
      * @param level the fleet's {@link FeatureLevel}
      */
     public ChainView(Snapshot snapshot, Finality marks, long highestHeight, int level) {
-        this(snapshot, marks, highestHeight, level, null);
+        this(snapshot, marks, highestHeight, level, null, null);
     }
 
-    private ChainView(Snapshot snapshot, Finality marks, long highestHeight, int level, @Nullable BlockHeader resumed) {
+    private ChainView(
+            Snapshot snapshot,
+            Finality marks,
+            long highestHeight,
+            int level,
+            @Nullable BlockHeader resumed,
+            @Nullable BlockHeader at) {
         this.snapshot = snapshot;
         this.marks = marks;
         this.highestHeight = highestHeight;
         this.level = level;
         this.resumed = resumed;
+        this.at = at;
     }
 
     /** The view for a later part of a result that began at that block. */
     public ChainView resumedAt(BlockName block) {
-        return new ChainView(snapshot, marks, highestHeight, level, stored(block));
+        return new ChainView(snapshot, marks, highestHeight, level, stored(block), null);
+    }
+
+    /** The view without the blocks above that one, which must be a recent block of this chain. The marks stay the tip's. */
+    public ChainView upTo(BlockHeader block) {
+        return new ChainView(snapshot, marks, highestHeight, level, null, block);
     }
 
     /** A replica that joined after a branch was abandoned may lack it, and another must then take the turn. */
@@ -88,7 +103,7 @@ public final class ChainView {
     }
 
     public ChainView withFreshBudgets() {
-        return new ChainView(snapshot, marks, highestHeight, level, resumed);
+        return new ChainView(snapshot, marks, highestHeight, level, resumed, at);
     }
 
     /** Whether what the other has read would fit in what is left here. */
@@ -105,8 +120,18 @@ public final class ChainView {
         lackedIndex |= other.lackedIndex;
     }
 
+    /** The newest block that a read may see. An answer names {@link #servedTip} instead. */
     public BlockHeader tip() {
-        return resumed != null ? resumed : snapshot.header();
+        return resumed != null ? resumed : at != null ? at : snapshot.header();
+    }
+
+    public BlockHeader servedTip() {
+        return snapshot.header();
+    }
+
+    /** The block that was given to {@link #upTo}, if any. */
+    public @Nullable BlockHeader at() {
+        return at;
     }
 
     /**
@@ -147,12 +172,16 @@ public final class ChainView {
             return Lookup.of(tip());
         }
         if (id instanceof ByHash(Hash hash)) {
-            return Lookup.ofNullable(snapshot.block(hash), Absence.UNKNOWN_BLOCK);
+            BlockHeader block = snapshot.block(hash);
+            return block == null || block.height() > tip().height()
+                    ? Lookup.absent(Absence.UNKNOWN_BLOCK)
+                    : Lookup.of(block);
         }
         Absence tooLow = id instanceof Tag ? Absence.MARK_BEFORE_FIRST_BLOCK : Absence.BEFORE_FIRST_BLOCK;
         return height(id)
-                .flatMap(height -> Lookup.ofNullable(
-                        snapshot.block(height), height > tip().height() ? Absence.ABOVE_TIP : tooLow));
+                .flatMap(height -> height > tip().height()
+                        ? Lookup.absent(Absence.ABOVE_TIP)
+                        : Lookup.ofNullable(snapshot.block(height), tooLow));
     }
 
     /** The block at a height that the chain has. */
@@ -198,7 +227,7 @@ public final class ChainView {
     }
 
     long historyLength(Address address) {
-        return snapshot.historyLength(address, level);
+        return snapshot.historyLength(address, level, tip().height());
     }
 
     /** For reads of one page, which its own limit bounds. */
@@ -208,7 +237,7 @@ public final class ChainView {
 
     public Lookup<StoredTransaction> transaction(Hash hash) {
         requireBytesLeft();
-        return counted(snapshot.transaction(hash));
+        return counted(snapshot.transaction(hash, tip().height()));
     }
 
     public Lookup<StoredTransaction> transaction(BlockHeader block, long index) {

@@ -59,6 +59,10 @@ public record Cursor(ListName list, BlockName block, int index, int position) {
             return new ListName(ASSETS, Bytes.wrap(account.toBytes()));
         }
 
+        public static ListName transfers(Hash transaction) {
+            return new ListName('x', Bytes.wrap(transaction.toBytes()));
+        }
+
         public static ListName logs(Hash transaction) {
             return new ListName('l', Bytes.wrap(transaction.toBytes()));
         }

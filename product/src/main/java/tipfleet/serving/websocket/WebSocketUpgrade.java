@@ -61,7 +61,7 @@ public final class WebSocketUpgrade implements Upgrade {
         // Netty's handshaker finds its place in the pipeline by these two.
         channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder());
         QueryStringDecoder target = new QueryStringDecoder(request.uri());
-        if (!target.rawPath().equals("/rpc")) {
+        if (!List.of("/rpc", "/").contains(target.rawPath())) {
             end(channel, HttpResponseStatus.NOT_FOUND, new Bodies().rejection("unknown_route", "WebSocket is at /rpc"));
         } else if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
             reject(channel);

@@ -168,22 +168,23 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
-    public @Nullable StoredTransaction transaction(Hash hash) {
+    public @Nullable StoredTransaction transaction(Hash hash, long height) {
         long sealedTop = sealedTop();
-        NotInWindow note = new NotInWindow(hash, header.height());
+        NotInWindow note = new NotInWindow(hash, height);
         if (QueryReads.left(note) == null) {
-            StoredTransaction recent = inWindow(hash, sealedTop);
+            StoredTransaction recent = inWindow(hash, height, sealedTop);
             if (recent != null) {
                 return recent;
             }
             QueryReads.leave(note, true);
         }
-        return sealed.transaction(hash, sealedTop, bottom());
+        return sealed.transaction(hash, Math.min(height, sealedTop), bottom());
     }
 
-    private @Nullable StoredTransaction inWindow(Hash hash, long sealedTop) {
+    private @Nullable StoredTransaction inWindow(Hash hash, long height, long sealedTop) {
         Key key = Key.of(hash);
-        for (var places = transactionFilters.candidates(key, 0, depth(sealedTop)); places.hasNext(); ) {
+        for (var places = transactionFilters.candidates(key, firstAtOrBelow(height), depth(sealedTop));
+                places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
             try {
                 EncodedTransaction found = block.index().transaction(key);
@@ -334,16 +335,31 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
-    public long historyLength(Address address, int level) {
+    public long historyLength(Address address, int level, long height) {
         Index counts = Indexes.countsAt(level);
-        CountIndex.Subtotal old =
-                sealed.scans().count(counts, address, ScanRange.down(sealedTop(), bottom(), Integer.MAX_VALUE));
+        boolean withDerived = counts.equals(Indexes.TOTALS);
+        long sealedTop = sealedTop();
+        CountIndex.Subtotal old = sealed.scans()
+                .count(counts, address, ScanRange.down(Math.min(height, sealedTop), bottom(), Integer.MAX_VALUE));
         if (!isFinal(old.highest())) {
             throw new HistoryUnavailableException("an owner has counted blocks that are not final here", null);
         }
-        long count = old.count() + (counts.equals(Indexes.TOTALS) ? derivedCount(address, depth(old.highest())) : 0);
+        if (old.highest() <= height) {
+            return old.count() + countInWindow(address, withDerived, old.highest(), height);
+        }
+        // A run has one sum for all of its blocks, so those above the height are taken off again.
+        return old.count()
+                - sealed.counts().between(address, withDerived, height, Math.min(old.highest(), sealedTop))
+                - countInWindow(address, withDerived, Math.max(height, sealedTop), old.highest());
+    }
+
+    /** How many of the account's transactions are above the one height, and up to the other. */
+    private long countInWindow(Address address, boolean withDerived, long above, long top) {
+        int first = firstAtOrBelow(top);
+        int end = Math.max(first, depth(above));
+        long count = withDerived ? derivedCount(address, first, end) : 0;
         Key key = Key.of(address);
-        for (var places = historyFilters.candidates(key, 0, depth(old.highest())); places.hasNext(); ) {
+        for (var places = historyFilters.candidates(key, first, end); places.hasNext(); ) {
             IndexedBlock block = newestFirst[places.next()];
             try {
                 count += block.index().historyLength(key);
@@ -354,10 +370,10 @@ final class ChainSnapshot implements Snapshot {
         return count;
     }
 
-    private long derivedCount(Address address, int depth) {
+    private long derivedCount(Address address, int first, int end) {
         Bytes key = EventKeys.transfers(address);
         long count = 0;
-        for (IndexedBlock block : Arrays.copyOf(newestFirst, depth)) {
+        for (IndexedBlock block : Arrays.copyOfRange(newestFirst, first, end)) {
             try {
                 count += block.hasMember() ? derivedParties(block).count(address, key, block.file()) : 0;
             } catch (IOException e) {

@@ -36,6 +36,7 @@ final class SealedHistory {
     private final EvictedMembers members;
     private final IndexScans scans;
     private final SealedPages pages;
+    private final SealedCounts counts;
     private final HeaderTable headers = new HeaderTable();
 
     SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files, EvictedMembers members) {
@@ -45,6 +46,7 @@ final class SealedHistory {
         this.files = files;
         scans = new IndexScans(this, files);
         pages = new SealedPages(this, files);
+        counts = new SealedCounts(this, files);
     }
 
     Catalog catalog() {
@@ -57,6 +59,10 @@ final class SealedHistory {
 
     SealedPages pages() {
         return pages;
+    }
+
+    SealedCounts counts() {
+        return counts;
     }
 
     IndexScans scans() {

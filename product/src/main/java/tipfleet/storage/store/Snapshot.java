@@ -70,9 +70,13 @@ public interface Snapshot extends AutoCloseable {
         return page;
     }
 
-    /** The newest transaction on this chain with that hash. */
+    default @Nullable StoredTransaction transaction(Hash hash) {
+        return transaction(hash, header().height());
+    }
+
+    /** The newest transaction with that hash up to the block at {@code height}, which may be any height of this chain. */
     @Nullable
-    StoredTransaction transaction(Hash hash);
+    StoredTransaction transaction(Hash hash, long height);
 
     default Account account(Address address) {
         return account(address, header().height());
@@ -123,8 +127,15 @@ public interface Snapshot extends AutoCloseable {
         return scan(Indexes.EVENTS, EventKeys.transfers(address), range);
     }
 
-    /** How many transactions the account's history has at that {@link FeatureLevel}. It throws as {@link #scan} does. */
-    long historyLength(Address address, int level);
+    default long historyLength(Address address, int level) {
+        return historyLength(address, level, header().height());
+    }
+
+    /**
+     * How many transactions the account's history has at that {@link FeatureLevel}, up to the block at {@code height}. It may have to read
+     * each later block's index, so that block must be a recent one. It throws as {@link #scan} does.
+     */
+    long historyLength(Address address, int level, long height);
 
     /** The transaction that an index has filed as that entry. The entry's own value may differ between replicas. */
     default StoredTransaction transactionOf(RunEntry entry) {

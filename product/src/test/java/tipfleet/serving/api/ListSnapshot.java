@@ -95,9 +95,10 @@ public final class ListSnapshot implements Snapshot {
     }
 
     @Override
-    public StoredTransaction transaction(Hash hash) {
+    public StoredTransaction transaction(Hash hash, long height) {
         return allTransactions()
-                .filter(item -> item.transaction().hash().equals(hash))
+                .filter(item -> item.block().height() <= height
+                        && item.transaction().hash().equals(hash))
                 .findFirst()
                 .orElse(null);
     }
@@ -173,7 +174,7 @@ public final class ListSnapshot implements Snapshot {
     }
 
     @Override
-    public long historyLength(Address address, int level) {
-        return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size();
+    public long historyLength(Address address, int level, long height) {
+        return history(address, height + 1, 0, Integer.MAX_VALUE).size();
     }
 }

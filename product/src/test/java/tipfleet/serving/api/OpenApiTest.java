@@ -38,7 +38,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The query port sends what docs/openapi.yaml says, and everything that it says. */
 class OpenApiTest {
     private static final String CALL = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}";
-    private static final String[] UPGRADE = {
+    static final String[] UPGRADE = {
         "Connection: Upgrade",
         "Upgrade: websocket",
         "Sec-WebSocket-Version: 13",
@@ -100,6 +100,8 @@ class OpenApiTest {
                 "/v1/transactions/" + paid + "/logs?cursor=" + abandoned(ListName.logs(paid)),
                 "/v1/transactions/" + A9.hash() + "/logs",
                 "/v1/transactions/x/logs",
+                "/v1/transactions/" + paid + "/transfers",
+                "/v1/transactions/x/transfers",
                 "/v1/accounts?height=8&address=" + ALICE,
                 "/v1/accounts?height=99&address=" + ALICE,
                 "/v1/accounts/" + ALICE + "?height=8",
@@ -133,6 +135,11 @@ class OpenApiTest {
             for (String target : targets) {
                 api.check("GET", target, replica.get(target));
                 api.check("GET", target, replica.get(target, "If-None-Match: \"" + WITH_LOGS.hash() + '"'));
+                for (String at : List.of("9:" + WITH_LOGS.hash(), "9:" + B9.hash(), "6:" + A7.parent())) {
+                    if (target.startsWith("/v1/")) {
+                        api.check("GET", target, replica.get(AtTest.at(target, at)));
+                    }
+                }
             }
             for (String target : List.of(
                     "/api?module=account&action=txlist&startblock=7&address=" + ALICE,

@@ -61,8 +61,9 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer befor
     }
 
     @Override
-    public StoredTransaction transaction(Hash hash) {
+    public StoredTransaction transaction(Hash hash, long height) {
         return chain.reversed().stream()
+                .filter(block -> block.height() <= height)
                 .flatMap(block -> transactions(block.header(), 0, Integer.MAX_VALUE).stream())
                 .filter(stored -> stored.transaction().hash().equals(hash))
                 .findFirst()
@@ -108,7 +109,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer befor
     }
 
     @Override
-    public long historyLength(Address address, int level) {
-        return history(address, Long.MAX_VALUE, 0, Integer.MAX_VALUE).size();
+    public long historyLength(Address address, int level, long height) {
+        return history(address, height + 1, 0, Integer.MAX_VALUE).size();
     }
 }

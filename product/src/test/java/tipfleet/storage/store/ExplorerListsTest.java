@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -27,10 +29,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.ImportedPast;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.etherscan.Etherscan;
+import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.catalog.ArchivedCatalogs;
@@ -99,11 +104,13 @@ class ExplorerListsTest {
     @Test
     void aKeyThatIsInMostOfALargeBlockIsListedExactly() throws IOException {
         start(1).raiseLevel();
+        grow(1);
         fleet.repost(ledger.next(4_000));
         fleet.grow(1);
         assertTransfers(ACCOUNTS.getFirst(), null);
 
         grow(8);
+        ACCOUNTS.forEach(this::assertCount);
         assertTransfers(ACCOUNTS.getFirst(), null);
         String history = "/v1/accounts/" + ACCOUNTS.getFirst() + "/transactions?";
         assertThat(pages(history + "order=asc"))
@@ -239,7 +246,20 @@ class ExplorerListsTest {
             assertTransfers(null, token);
             assertList("/v1/logs?address=" + token, ledger.logs.stream().filter(log -> is(log, "/address", token)));
         }
+        ledger.blocks.reversed().stream()
+                .limit(10)
+                .flatMap(block -> block.transactions().stream())
+                .forEach(each -> assertTransfersOf(each.hash()));
         assertRpcLogs();
+    }
+
+    private void assertTransfersOf(Hash transaction) {
+        String target = "/v1/transactions/" + transaction + "/transfers?";
+        List<JsonNode> expected = ledger.transfers.stream()
+                .filter(each -> is(each, "/transactionHash", transaction))
+                .toList();
+        assertThat(get(target).get("items")).containsExactlyElementsOf(expected);
+        assertThat(pages(target + "order=desc")).isEqualTo(expected.reversed());
     }
 
     private void assertCount(Address account) {
@@ -247,6 +267,53 @@ class ExplorerListsTest {
                         .get("count")
                         .longValue())
                 .isEqualTo(history(account).size());
+        // These stores seal all but the newest few blocks, so most of the 16 lie within a run.
+        for (Block block : ledger.blocks.reversed().stream().limit(16).toList()) {
+            String at = "?at=" + BlockName.of(block.header());
+            Set<String> known = ledger.blocks.stream()
+                    .filter(each -> each.height() <= block.height())
+                    .flatMap(each -> each.transactions().stream())
+                    .map(each -> each.hash().toString())
+                    .collect(Collectors.toSet());
+            assertThat(get("/v1/accounts/" + account + "/transactions/count" + at)
+                            .get("count")
+                            .longValue())
+                    .as(at)
+                    .isEqualTo(history(account).stream().filter(known::contains).count());
+        }
+    }
+
+    @Test
+    void aRecentBlockGivesTheSameAnswersOnceItIsSealedAndAfterARewindOrAnEviction() throws IOException {
+        start(3).raiseLevel();
+        grow(20);
+        fleet.repost(ledger.next(2_000));
+        fleet.grow(1);
+        List<String> targets = ACCOUNTS.stream()
+                .flatMap(account -> Stream.of(
+                                "/v1/accounts/%s/transactions/count?",
+                                "/v1/accounts/%s/transactions?", "/v1/accounts/%s/assets?", "/v1/transfers?account=%s&")
+                        .map(target -> target.formatted(account)))
+                .toList();
+        Map<String, JsonNode> then = new HashMap<>();
+        for (int block = 0; block < 8; block++) {
+            grow(1);
+            String at = "at=" + BlockName.of(fleet.chain.getLast().header());
+            targets.forEach(target -> then.put(target + at, get(target)));
+        }
+        Runnable check = () -> then.forEach(
+                (target, data) -> assertThat((JsonNode) get(target).asObject().without("asOf"))
+                        .as(target)
+                        .isEqualTo(data));
+
+        grow(8);
+        check.run();
+        grow(20);
+        fleet.rewindTo(30);
+        fleet.rest();
+        check.run();
+        fleet.stores.values().forEach(Stores::evictCache);
+        check.run();
     }
 
     private List<String> history(Address account) {

@@ -75,6 +75,13 @@ record ListLedger(List<Block> chain) {
                             .filter(each -> each.transaction().hash().equals(hash))
                             .findFirst()
                             .orElse(null)));
+            long height = recentHeight(hash);
+            checks.add(() -> assertThat(snapshot.transaction(hash, height))
+                    .isEqualTo(all.stream()
+                            .filter(each -> each.block().height() <= height
+                                    && each.transaction().hash().equals(hash))
+                            .findFirst()
+                            .orElse(null)));
         }
         for (Address address : addresses) {
             long height = random.nextLong(chain.getFirst().height(), tip().height() + 1);
@@ -97,6 +104,12 @@ record ListLedger(List<Block> chain) {
                     .isEqualTo(all.stream()
                             .filter(each -> each.parties().contains(address))
                             .count()));
+            long height = recentHeight(address);
+            checks.add(() -> assertThat(snapshot.historyLength(address, level, height))
+                    .isEqualTo(newestFirst().stream()
+                            .filter(each -> each.block().height() <= height
+                                    && each.transaction().parties().contains(address))
+                            .count()));
             checks.add(() -> assertThat(snapshot.scan(
                             Indexes.ASSETS,
                             Bytes.wrap(address.toBytes()),
@@ -108,6 +121,11 @@ record ListLedger(List<Block> chain) {
                             .toList()));
         }
         return checks;
+    }
+
+    /** One of the 16 newest, which differs with the key. */
+    private long recentHeight(Object key) {
+        return tip().height() - Math.floorMod(key.hashCode(), Math.min(16, chain.size()));
     }
 
     /** Whatever state the files are in, it must neither throw nor change what the later checks find. */
