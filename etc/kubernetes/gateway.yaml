@@ -22,6 +22,8 @@ spec:
           # A lost zone's gateways may start in the other two.
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: {matchLabels: {app: tipfleet, role: gateway}}
+      # The drain time must cover the balancer's delay in letting a pod go. Slow readers get 15 s after it.
+      terminationGracePeriodSeconds: 60
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
@@ -29,7 +31,7 @@ spec:
         - name: gateway
           image: tipfleet
           workingDir: /etc/tipfleet/gateway
-          command: [tipfleet, gateway, --config, gateway.conf, --drain-time, 10s]
+          command: [tipfleet, gateway, --config, gateway.conf, --drain-time, 30s]
           env:
             - name: TIPFLEET_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.Reloading;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.control.MergedPolls;
@@ -42,6 +45,9 @@ import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.http.TrustedProxies;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.upstream.Upstream;
+import tipfleet.serving.usage.ClientQuotas;
+import tipfleet.serving.usage.QuotaFile;
+import tipfleet.serving.usage.SlowLog;
 import tipfleet.serving.websocket.WebSocketUpgrade;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ObjectStore;
@@ -55,7 +61,7 @@ import tipfleet.storage.archive.ObjectStore;
         })
 final class GatewayCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayCommand.class);
-    private static final long LIST_POLL_SECONDS = 1;
+    private static final long RELOAD_SECONDS = 1;
 
     @Mixin
     private ReplicaListOptions replicas;
@@ -99,11 +105,23 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Option(
             names = "--drain-time",
-            defaultValue = "1s",
             paramLabel = "TIME",
             description =
-                    "How long to keep answering after SIGTERM, unready, so that whatever is in front can move away.")
-    private Duration drainTime;
+                    "How long to keep answering after SIGTERM, unready, so that whatever is in front can move away. Default: 30s, or 1s on a loopback address.")
+    private @Nullable Duration drainTime;
+
+    @Option(
+            names = "--quotas",
+            paramLabel = "FILE",
+            description =
+                    "Lines with a client's name and the cost that it may spend here each second, such as `alice 100`. The name * is for each other client. It is read each second.")
+    private @Nullable Path quotaFile;
+
+    @Option(
+            names = "--slow-log",
+            paramLabel = "TIME",
+            description = "Log what each request that takes this long waited for, such as 250ms.")
+    private @Nullable Duration slow;
 
     @Option(
             names = "--upstream",
@@ -137,15 +155,20 @@ final class GatewayCommand implements Callable<Integer> {
                 loops,
                 connections,
                 idle.timeout(),
-                drainTime,
+                drainTime != null ? drainTime : GatewaySettings.defaultDrainTime(host),
                 serveLost.isChosen(),
                 SetupException.validated(() -> TrustedProxies.parse(trustedProxies)));
-        ListWatch list = replicas.hasUrls() ? new ListWatch(replicas::read) : null;
+        Path file = quotaFile;
+        var quotaSetting = file == null ? null : new Reloading<>("quotas", () -> QuotaFile.read(file));
+        var list = replicas.hasUrls() ? ListWatch.of(replicas::read) : null;
         if (list == null && replicas.share().count() > 1) {
             LOG.warn("--share divides only a list of URLs; the coordinator deals this gateway its share");
         }
         Seats seats = seats();
         Network network = network();
+        String ownHost = NodeOptions.isWildcard(host)
+                ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
+                : host;
         ObjectStore store = archive.given().map(ArchiveLocation::open).orElse(null);
         if (store == null) {
             LOG.info("this gateway has no --archive, so its replicas fetch old history by themselves");
@@ -159,9 +182,15 @@ final class GatewayCommand implements Callable<Integer> {
             TipPolls polls = open.add(TipPolls.start(network, hub, seats));
             open.add(new MovedSeatSearch(network, group.next(), seats));
             Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
+            ClientQuotas quotas = new ClientQuotas();
+            if (quotaSetting != null) {
+                open.add(follow(quotaSetting, quotas::set));
+            }
             var extensions = new Gateway.Extensions(
                     (loop, fleet) -> node == null ? fleet : node.inFrontOf(fleet, loop),
-                    List.of(new WebSocketUpgrade()));
+                    List.of(new WebSocketUpgrade()),
+                    quotas,
+                    slow == null ? null : new SlowLog(slow, line -> LOG.info("slow request {}", line)));
             GatewayArchive history = store == null ? null : open.add(new GatewayArchive(store, network.fleet()::id));
             AtomicBoolean rewinding = new AtomicBoolean();
             Gateway gateway = open.add(new Gateway(
@@ -175,13 +204,14 @@ final class GatewayCommand implements Callable<Integer> {
                     System::nanoTime));
             open.add(
                     list != null
-                            ? follow(list, gateway)
+                            ? follow(list, gateway::setReplicas)
                             : new LoadLinks(
                                     network,
                                     group.next(),
                                     seats,
                                     gateway::requests,
                                     gateway::stalls,
+                                    () -> gateway.report(ownHost, network.zone()),
                                     gateway::setStretch));
             MergedPolls merged = open.add(new MergedPolls(
                     network, polls, Role.GATEWAY, UUID.randomUUID().toString()));
@@ -200,12 +230,13 @@ final class GatewayCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static AutoCloseable follow(ListWatch list, Gateway gateway) {
-        gateway.setReplicas(list.current());
+    /** Gives the setting to its taker now, and whenever it changes. */
+    private static <T> AutoCloseable follow(Reloading<T> setting, Consumer<T> taker) {
+        taker.accept(setting.current());
         ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("replica-list").daemon().factory());
-        Runnable poll = Lifecycle.orCrash(() -> list.poll().ifPresent(gateway::setReplicas));
-        watcher.scheduleWithFixedDelay(poll, LIST_POLL_SECONDS, LIST_POLL_SECONDS, TimeUnit.SECONDS);
+                Thread.ofPlatform().name("settings").daemon().factory());
+        Runnable poll = Lifecycle.orCrash(() -> setting.poll().ifPresent(taker));
+        watcher.scheduleWithFixedDelay(poll, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
         return watcher::shutdownNow;
     }
 

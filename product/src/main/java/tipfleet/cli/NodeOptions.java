@@ -120,11 +120,15 @@ public final class NodeOptions {
         return network;
     }
 
+    static boolean isWildcard(String host) {
+        return Set.of("0.0.0.0", "::", "[::]").contains(host);
+    }
+
     private String advertisedHost(Credentials loaded) {
         if (advertise != null) {
             return advertise;
         }
-        if (!Set.of("0.0.0.0", "::", "[::]").contains(host)) {
+        if (!isWildcard(host)) {
             return host;
         }
         Seats coordinators = command.findOption("--coordinators").getValue();

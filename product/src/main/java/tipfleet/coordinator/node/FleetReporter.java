@@ -107,7 +107,8 @@ final class FleetReporter {
                 feeds,
                 leading == null ? null : storage(status, leading),
                 status.chain().level(),
-                zones.zones());
+                zones.zones(),
+                gateways.reports(MonotonicClock.nanos()));
     }
 
     ZoneReport zones(FleetStatus status) {

@@ -1,6 +1,7 @@
 package tipfleet.protocol.roster;
 
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,7 +23,12 @@ public final class GatewayLoads {
     /** Added to each rate, so that idle gateways are spread evenly, and a few requests move no share. */
     private static final long IDLE_RATE = 100;
 
-    private record Heard(double weight, @Nullable String zone, int stalls, long nanos) {}
+    private record Heard(
+            double weight,
+            @Nullable String zone,
+            int stalls,
+            @Nullable GatewayReport report,
+            long nanos) {}
 
     private final NavigableMap<Long, Heard> gateways = new TreeMap<>();
 
@@ -33,7 +39,7 @@ public final class GatewayLoads {
     public synchronized LoadStretch report(GatewayLoad load, long nowNanos) {
         forget(nowNanos);
         double weight = IDLE_RATE + Math.clamp(load.requestsPerSecond(), 0, Integer.MAX_VALUE);
-        gateways.put(load.id(), new Heard(weight, load.zone(), load.stalls(), nowNanos));
+        gateways.put(load.id(), new Heard(weight, load.zone(), load.stalls(), load.report(), nowNanos));
         double before = sum(gateways.headMap(load.id(), false), load.zone());
         double total = sum(gateways, load.zone());
         return new LoadStretch(
@@ -49,6 +55,14 @@ public final class GatewayLoads {
         forget(nowNanos);
         return gateways.values().stream()
                 .collect(Collectors.toMap(heard -> Zones.key(heard.zone()), _ -> 1, Integer::sum));
+    }
+
+    public synchronized List<GatewayReport> reports(long nowNanos) {
+        forget(nowNanos);
+        return gateways.values().stream()
+                .map(Heard::report)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void forget(long nowNanos) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.roster.GatewayReport;
 
 /**
  * The body of {@code GET /v1/fleet}.
@@ -19,6 +20,7 @@ import tipfleet.protocol.message.NodeReport;
  * @param feedUrl that of the first of the feeds
  * @param storage null if the source does not lead
  * @param featureLevel null from release 0.6.0
+ * @param gateways those that have reported to the source in the last 3 s
  */
 public record FleetView(
         @Nullable String leader,
@@ -34,9 +36,11 @@ public record FleetView(
         List<Feed> feeds,
         @Nullable Storage storage,
         @Nullable Integer featureLevel,
-        List<Zone> zones) {
+        List<Zone> zones,
+        List<GatewayReport> gateways) {
     public FleetView {
         zones = Objects.requireNonNullElse(zones, List.of());
+        gateways = Objects.requireNonNullElse(gateways, List.of());
     }
 
     /**

@@ -12,10 +12,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.roster.GatewayLoad;
 import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.GatewayReport;
 import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.runtime.control.Downlink.ForLoad;
 import tipfleet.runtime.net.Network;
@@ -35,15 +37,18 @@ public final class LoadLinks implements AutoCloseable {
     private final @Nullable String zone;
     private final LongSupplier requests;
     private final IntSupplier stalls;
+    private final Supplier<@Nullable GatewayReport> reports;
     private final Consumer<LoadStretch> listener;
     private final CoordinatorLinks links;
     private final Future<?> timer;
     private long counted;
     private long countedNanos = MonotonicClock.nanos();
     private long perSecond;
+    private @Nullable GatewayReport latest;
 
     /**
      * @param requests counts all that the gateway has had
+     * @param reports is asked once a second, on the loop
      * @param listener runs on the loop, and must not block. The last stretch stands during an outage
      */
     public LoadLinks(
@@ -52,10 +57,12 @@ public final class LoadLinks implements AutoCloseable {
             Seats seats,
             LongSupplier requests,
             IntSupplier stalls,
+            Supplier<@Nullable GatewayReport> reports,
             Consumer<LoadStretch> listener) {
         zone = network.zone();
         this.requests = requests;
         this.stalls = stalls;
+        this.reports = reports;
         this.listener = listener;
         links = new CoordinatorLinks(network, loop, seats, SERVICE, this::opened, this::replied, nodes::remove);
         long interval = GatewayLoads.REPORT_INTERVAL;
@@ -70,7 +77,11 @@ public final class LoadLinks implements AutoCloseable {
 
     private void opened(Outbox<GatewayLoad> node) {
         nodes.put(node, UNHEARD);
-        node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt()));
+        tell(node);
+    }
+
+    private void tell(Outbox<GatewayLoad> node) {
+        node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), latest));
     }
 
     private void report() {
@@ -79,9 +90,8 @@ public final class LoadLinks implements AutoCloseable {
         perSecond = (perSecond + Math.round((count - counted) * 1e9 / (nowNanos - countedNanos))) / 2;
         counted = count;
         countedNanos = nowNanos;
-        nodes.keySet().stream()
-                .toList()
-                .forEach(node -> node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt())));
+        latest = reports.get();
+        nodes.keySet().stream().toList().forEach(this::tell);
     }
 
     /** A node that has just started, or is cut off from some gateways, knows fewer than another. */

@@ -14,7 +14,7 @@ import java.util.Map;
  * addresses that hold little, so a client that hoards it takes nothing from the rest.
  */
 public final class FairBudget {
-    /** Set on a connection that a proxy holds for one client. */
+    /** Set on an upgraded connection, which a proxy may hold for one client. */
     public static final AttributeKey<InetAddress> CLIENT = AttributeKey.valueOf("client");
 
     private static final int RESERVED_PART = 8;

@@ -26,17 +26,17 @@ public record Call(
         Bytes body,
         InetAddress client,
         CallDeadline deadline,
-        CallTrace trace) {
+        RequestTrace trace) {
     /** No client's target has a space in it. */
     private static final String HAS_PASSED = "passed ";
 
     /** One that nobody traces. */
     public Call(
             Route.Gated route, String target, String position, Bytes body, InetAddress client, CallDeadline deadline) {
-        this(route, target, position, body, client, deadline, CallTrace.NONE);
+        this(route, target, position, body, client, deadline, RequestTrace.NONE);
     }
 
-    public Call tracedBy(CallTrace tracer) {
+    public Call tracedBy(RequestTrace tracer) {
         return new Call(route, target, position, body, client, deadline, tracer);
     }
 
@@ -61,7 +61,7 @@ public record Call(
     /** The same for a REST query, whose target must be well formed. */
     public Call innerGet(String innerTarget) {
         var query = (Route.Query<?>) Router.route(HttpMethod.GET, innerTarget);
-        return new Call(query, innerTarget, "", Bytes.EMPTY, client, deadline);
+        return new Call(query, innerTarget, "", Bytes.EMPTY, client, deadline, trace);
     }
 
     /** What a whole request asks for. A gateway and its replica each find it in this way. */

@@ -6,9 +6,13 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Metrics;
@@ -26,6 +30,7 @@ public final class QueryMetrics {
     private static final int MAX_LOGGED_FAILURES = 100;
 
     private static final String OTHER = "other";
+    private static final String HEALTH = "health";
     private static final int STATUSES = Status.values().length;
 
     private final PrometheusRegistry registry;
@@ -110,6 +115,23 @@ public final class QueryMetrics {
         dropped.labelValues(reason).inc(connections);
     }
 
+    /** How many refusals there have been with each code. */
+    public Map<String, Double> refusalCounts() {
+        return refusals.collect().getDataPoints().stream()
+                .collect(Collectors.toMap(point -> point.getLabels().getValue(0), point -> point.getValue()));
+    }
+
+    /** How many queries have been answered within each bound, in seconds, and not within the one before. */
+    public SortedMap<Double, Long> durationCounts() {
+        SortedMap<Double, Long> counts = new TreeMap<>();
+        durations.collect().getDataPoints().stream()
+                .filter(point ->
+                        !Set.of(OTHER, HEALTH).contains(point.getLabels().getValue(0)))
+                .flatMap(point -> point.getClassicBuckets().stream())
+                .forEach(bucket -> counts.merge(bucket.getUpperBound(), bucket.getCount(), Long::sum));
+        return counts;
+    }
+
     /** Everything in the replica's registry, as Prometheus text. */
     public byte[] scrape() {
         return Metrics.text(registry);
@@ -129,7 +151,7 @@ public final class QueryMetrics {
             case Route.Rpc _ -> "rpc";
             case Route.Translated translated -> translated.label();
             case Route.Stream _ -> "stream";
-            case Route.Live _, Route.Ready _ -> "health";
+            case Route.Live _, Route.Ready _ -> HEALTH;
             default -> OTHER;
         };
     }

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.CallTrace.Wait;
+import tipfleet.serving.answer.RequestTrace.Wait;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.link.CallLink;
 

@@ -1,5 +1,7 @@
 package tipfleet.serving.gateway;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.SetupException;
@@ -38,6 +40,15 @@ public record GatewaySettings(
     /** Threads that are each nearly idle spend their time on waking up. journal/gateway-cores.md has the figures. */
     public static int defaultThreads(int cores) {
         return Math.min(cores, Math.clamp(cores / 3, 2, 4));
+    }
+
+    /**
+     * Amazon's balancer has been seen to send requests 25 s after a stop. No cloud's balancer can reach a loopback address, and a proxy on the same
+     * host notices within a second.
+     */
+    public static Duration defaultDrainTime(String host) {
+        InetAddress address = new InetSocketAddress(host, 0).getAddress();
+        return Duration.ofSeconds(address != null && address.isLoopbackAddress() ? 1 : 30);
     }
 
     Endpoint endpoint() {

@@ -3,7 +3,6 @@ package tipfleet.serving.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
-import java.net.InetAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,6 +21,9 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
+import tipfleet.serving.usage.Bill;
+import tipfleet.serving.usage.Client;
+import tipfleet.serving.usage.Sender;
 
 /**
  * Takes one client's requests to the backend, several at a time, and sends their responses in order. Its event loop owns
@@ -43,9 +45,9 @@ final class ClientConnection {
         ENDED
     }
 
-    final InetAddress client;
     final boolean isProxy;
 
+    private final Client peer;
     private final DuplexChannel channel;
     private final Dispatcher dispatcher;
     private final PortState port;
@@ -74,9 +76,15 @@ final class ClientConnection {
         this.surplus = surplus;
         requests = new RequestQueue(channel.config(), decoder);
         writer = new ResponseWriter(channel, dispatcher.sendBuffer, this::serve);
-        client = FairBudget.clientOf(channel);
-        isProxy = port.limits.proxies().has(client);
-        room = new AnswerRoom(port, client);
+        peer = Client.at(FairBudget.clientOf(channel));
+        isProxy = port.limits.proxies().has(peer.share());
+        room = new AnswerRoom(port, peer.share());
+    }
+
+    /** Only a trusted proxy may name another client than itself. */
+    Client clientOf(Sender sender) {
+        String named = sender.forwardedFor();
+        return named != null && isProxy ? port.limits.proxies().clientIn(named) : peer;
     }
 
     /** Of what has just been read. */
@@ -277,6 +285,13 @@ final class ClientConnection {
         }
     }
 
+    /** Sends the client of an event stream to another server. */
+    void leaveIfStreaming() {
+        if (open != null && open.isEventStream()) {
+            finish();
+        }
+    }
+
     /** Answers the requests that have arrived, and then ends. */
     void finish() {
         requests.seal();
@@ -393,24 +408,29 @@ final class ClientConnection {
                 dispatcher.backend.refusedUnread();
             }
             case Route.Rpc _, Route.Translated _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
-            case Route.Gated route -> {
-                Call call = new Call(
-                        route,
-                        request.target(),
-                        position(request),
-                        request.body(),
-                        pending.client(),
-                        pending.deadline());
-                LedgerToken after = request.after();
-                if (after == null || open != null) {
-                    answer(call, pending);
-                } else {
-                    dispatcher.ledgerAfter.answer(
-                            after, call.client(), call.deadline(), to -> answer(call, to), pending);
-                }
-            }
+            case Route.Gated route -> begin(pending, route);
         }
         return true;
+    }
+
+    private void begin(PendingRequest pending, Route.Gated route) {
+        ParsedRequest request = pending.request;
+        Client asker = clientOf(request.sender());
+        Call asked =
+                new Call(route, request.target(), position(request), request.body(), asker.share(), pending.deadline());
+        if (pending.bill == null) {
+            Bill.Kind kind = open == null ? Bill.Kind.REQUEST : open.isEventStream() ? Bill.Kind.TURN : Bill.Kind.PART;
+            pending.bill = port.meter.open(asker, request.sender(), asked, kind, pending.arrivedNanos);
+        }
+        Call call = asked.tracedBy(pending.bill);
+        LedgerToken after = request.after();
+        if (!pending.bill.admit()) {
+            pending.refused(Bill.OVER_QUOTA);
+        } else if (after == null || open != null) {
+            answer(call, pending);
+        } else {
+            dispatcher.ledgerAfter.answer(after, call.client(), call.deadline(), to -> answer(call, to), pending);
+        }
     }
 
     private void answer(Call call, Recipient recipient) {

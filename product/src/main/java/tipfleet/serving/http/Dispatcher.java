@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Transport;
@@ -30,6 +32,9 @@ import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
+import tipfleet.serving.usage.Client;
+import tipfleet.serving.usage.Sender;
+import tipfleet.serving.usage.SocketMeter;
 
 /** One server's share of one event loop: its connections, their turns, and their memory. */
 final class Dispatcher {
@@ -38,6 +43,8 @@ final class Dispatcher {
 
     /** So that what has piled up during a pause of the whole process still has time to be answered. */
     private static final long LONGEST_COUNTED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long DISMISSAL_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final PortState port;
     final Responses responses;
@@ -62,6 +69,7 @@ final class Dispatcher {
     private long roundBeganNanos = System.nanoTime();
     private long lastRoundBeganNanos = roundBeganNanos;
     private long heldBytes;
+    private boolean dismissesUpgraded;
     private boolean stopping;
 
     Dispatcher(PortState port, Backend backend, EventLoop loop, long maxHeldBytes) {
@@ -119,10 +127,10 @@ final class Dispatcher {
             connection.drop("stopping");
             return;
         }
-        String named = ((RequestHeaders) request.headers()).forwardedFor();
-        if (named != null && connection.isProxy) {
-            channel.attr(FairBudget.CLIENT).set(TrustedProxies.clientNamed(named));
-        }
+        Sender sender = ((RequestHeaders) request.headers()).sender();
+        Client client = connection.clientOf(sender);
+        channel.attr(FairBudget.CLIENT).set(client.share());
+        channel.attr(SocketMeter.OF_CHANNEL).set(new SocketMeter(port.meter, client, sender));
         LedgerToken after = RequestHeaders.ledgerAfterOf(request);
         if (after == null || !connection.isIdle()) {
             handOver(connection, channel, request);
@@ -287,12 +295,35 @@ final class Dispatcher {
     void wakeStreams() {
         List.copyOf(connections).forEach(ClientConnection::wake);
         tell(Upgrade.Event.WAKE);
-        if (port.draining) {
+        if (dismissesUpgraded) {
             tell(Upgrade.Event.DRAINING);
         }
     }
 
-    void tell(Upgrade.Event event) {
+    /** Tells the upgraded channels to end, and also those that come later. */
+    void dismissUpgraded() {
+        dismissesUpgraded = true;
+        tell(Upgrade.Event.DRAINING);
+    }
+
+    /**
+     * Ends each WebSocket and event stream at a random moment between now and then. That includes those that a balancer still sends, so their
+     * clients are not thrown out again at once.
+     */
+    void dismissUntil(long endNanos) {
+        double part = DISMISSAL_STEP_NANOS / (double) Math.max(DISMISSAL_STEP_NANOS, endNanos - System.nanoTime());
+        Predicate<Object> isDue = _ -> ThreadLocalRandom.current().nextDouble() < part;
+        connections.stream().filter(isDue).toList().forEach(ClientConnection::leaveIfStreaming);
+        upgraded.stream()
+                .filter(isDue)
+                .toList()
+                .forEach(channel -> channel.pipeline().fireUserEventTriggered(Upgrade.Event.DRAINING));
+        if (part < 1 && !stopping) {
+            loop.schedule(() -> dismissUntil(endNanos), DISMISSAL_STEP_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void tell(Upgrade.Event event) {
         List.copyOf(upgraded).forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
     }
 

@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.query.BlockName;
+import tipfleet.serving.usage.Sender;
 
 /**
  * Parses the requests that nearly every client sends, from one packet. It never rejects one: whatever is not wholly here and
@@ -23,7 +24,7 @@ import tipfleet.serving.query.BlockName;
  * CRLF body
  * </pre>
  *
- * Of the headers that the server reads, it takes one Host, one Content-Length, Accept, Accept-Encoding, X-Forwarded-For, one Ledger-After, and "Connection: keep-alive".
+ * Of the headers that the server reads, it takes one Host, one Content-Length, Accept, Accept-Encoding, those of a {@link Sender}, one Ledger-After, and "Connection: keep-alive".
  */
 final class OrdinaryRequests {
     /** No request in such a packet can reach a limit on its line or headers. */
@@ -71,7 +72,7 @@ final class OrdinaryRequests {
         int length = -1;
         boolean wantsEvents = false;
         String encoding = null;
-        String forwardedFor = null;
+        Sender sender = Sender.UNSAID;
         LedgerToken after = null;
         while (!skip(END_OF_LINE)) {
             int nameStart = at;
@@ -91,8 +92,8 @@ final class OrdinaryRequests {
                 wantsEvents |= RequestHeaders.namesEvents(text(start, end));
             } else if (HttpHeaderNames.ACCEPT_ENCODING.equals(name)) {
                 encoding = text(start, end);
-            } else if (RequestHeaders.FORWARDED_FOR.equals(name)) {
-                forwardedFor = text(start, end);
+            } else if (name != null && Sender.HEADERS.contains(name)) {
+                sender = sender.with(name, text(start, end));
             } else if (HttpHeaderNames.CONTENT_LENGTH.equals(name) && length < 0 && isLength(text(start, end))) {
                 length = Integer.parseInt(text(start, end));
             } else if (RequestHeaders.LEDGER_AFTER.equals(name) && after == null) {
@@ -106,7 +107,7 @@ final class OrdinaryRequests {
                 return null;
             }
         }
-        if (hosts != 1 || length > Math.min(maxBodyBytes, packet.length - at)) {
+        if (hosts != 1 || sender.quota() < 0 || length > Math.min(maxBodyBytes, packet.length - at)) {
             return null;
         }
         Bytes body = length > 0 ? Bytes.wrap(Arrays.copyOfRange(packet, at, at + length)) : Bytes.EMPTY;
@@ -119,7 +120,7 @@ final class OrdinaryRequests {
         return route instanceof Route.Stream
                 ? null
                 : new ParsedRequest(
-                        route, target, false, false, true, null, wantsEvents, encoding, after, forwardedFor, body);
+                        route, target, false, false, true, null, wantsEvents, encoding, after, sender, body);
     }
 
     private boolean skip(String expected) {

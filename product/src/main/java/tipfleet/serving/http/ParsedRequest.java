@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.api.Route;
+import tipfleet.serving.usage.Sender;
 
 /**
  * An HTTP request that has arrived in full.
@@ -15,7 +16,7 @@ import tipfleet.serving.api.Route;
  * @param known what the client says it has already: If-None-Match
  * @param wantsEvents whether it accepts an event stream, as a browser's EventSource says
  * @param after the block that the client has had an answer from, at any fleet: Ledger-After
- * @param forwardedFor whom it says it is from, which only {@link TrustedProxies} may
+ * @param sender whom it says it is from, which only {@link TrustedProxies} may
  */
 record ParsedRequest(
         Route route,
@@ -27,7 +28,7 @@ record ParsedRequest(
         boolean wantsEvents,
         @Nullable String acceptEncoding,
         @Nullable LedgerToken after,
-        @Nullable String forwardedFor,
+        Sender sender,
         Bytes body) {
     /** The objects of a request with a short target and no body. */
     private static final int BASE_WEIGHT_BYTES = 128;
@@ -43,7 +44,7 @@ record ParsedRequest(
 
     /** Something that the server puts in a connection's queue by itself. */
     static ParsedRequest internal(Route route, boolean last) {
-        return new ParsedRequest(route, "", false, last, false, null, false, null, null, null, Bytes.EMPTY);
+        return new ParsedRequest(route, "", false, last, false, null, false, null, null, Sender.UNSAID, Bytes.EMPTY);
     }
 
     /** Roughly the memory that it takes while it waits. */
@@ -54,7 +55,7 @@ record ParsedRequest(
                 + target.length()
                 + length(known)
                 + length(acceptEncoding)
-                + length(forwardedFor)
+                + sender.weightBytes()
                 + body.length();
     }
 

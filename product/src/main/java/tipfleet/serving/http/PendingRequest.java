@@ -9,6 +9,7 @@ import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
+import tipfleet.serving.usage.Bill;
 
 /** One request's place in its connection's order of responses. Its event loop owns it. */
 final class PendingRequest implements Recipient {
@@ -31,6 +32,10 @@ final class PendingRequest implements Recipient {
     /** What its answer has of the connection's {@link AnswerRoom}. */
     int reservedBytes;
 
+    /** Set once its call has begun. */
+    @Nullable
+    Bill bill;
+
     private final ClientConnection connection;
     private volatile boolean waiting = true;
 
@@ -47,8 +52,7 @@ final class PendingRequest implements Recipient {
     }
 
     InetAddress client() {
-        String named = request.forwardedFor();
-        return named != null && isFromProxy() ? TrustedProxies.clientNamed(named) : connection.client;
+        return (bill != null ? bill.client() : connection.clientOf(request.sender())).share();
     }
 
     boolean isFromProxy() {
@@ -74,12 +78,16 @@ final class PendingRequest implements Recipient {
         } else if (waiting) {
             boolean kept = large || connection.sendsAtOnce(this);
             Outgoing plain = Outgoing.of(request.route(), tip, kept ? answer : answer.copy());
+            if (bill != null) {
+                bill.answered(plain.status(), plain.bytes());
+            }
             connection.encode(this, plain, this::send);
         }
     }
 
     @Override
     public void refused(Refused refused) {
+        goesUnanswered(refused.code());
         respond(0, out -> connection.writeRefusal(this, refused));
     }
 
@@ -97,14 +105,22 @@ final class PendingRequest implements Recipient {
     }
 
     void cancel() {
+        goesUnanswered("cancelled");
         waiting = false;
+    }
+
+    private void goesUnanswered(String why) {
+        if (waiting && bill != null) {
+            bill.unanswered(why);
+        }
     }
 
     /** Cancels it, and gives the same request to begin afresh. */
     PendingRequest restarted() {
-        cancel();
+        waiting = false;
         PendingRequest again = new PendingRequest(connection, request, arrivedNanos);
         again.last = last;
+        again.bill = bill;
         return again;
     }
 }

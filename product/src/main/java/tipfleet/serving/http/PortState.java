@@ -13,6 +13,7 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.usage.RequestMeter;
 
 /** What all the event loops of one port share. Any thread may use it. */
 final class PortState {
@@ -21,6 +22,7 @@ final class PortState {
     final QueryLimits limits;
     final RpcHandler rpc;
     final QueryMetrics metrics;
+    final RequestMeter meter;
     final Map<String, Upgrade> upgrades;
 
     /** Apart from all other work, so that a busy server can still be watched. */
@@ -44,12 +46,13 @@ final class PortState {
     /** Set once nothing stands behind the port any more. */
     volatile @Nullable Refused retiredFor;
 
-    PortState(QueryLimits limits, RpcHandler rpc, QueryMetrics metrics, List<Upgrade> upgrades) {
+    PortState(QueryLimits limits, RpcHandler rpc, RequestMeter meter, List<Upgrade> upgrades) {
         this.limits = limits;
         this.largeAnswers = new FairBudget(limits.largeAnswerBytes());
         this.connections = new FairBudget(limits.connections());
         this.rpc = rpc;
-        this.metrics = metrics;
+        this.meter = meter;
+        this.metrics = meter.metrics;
         this.upgrades = upgrades.stream().collect(Collectors.toUnmodifiableMap(Upgrade::protocol, upgrade -> upgrade));
     }
 }

@@ -25,6 +25,8 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.usage.ClientQuotas;
+import tipfleet.serving.usage.RequestMeter;
 
 /**
  * The query port of a replica or a gateway.
@@ -47,6 +49,18 @@ public final class QueryServer implements AutoCloseable {
     private final Map<EventExecutor, Dispatcher> dispatchers = new LinkedHashMap<>();
     private final Channel listener;
 
+    /** One with no file of quotas and no slow log. */
+    public QueryServer(
+            Listening listening,
+            QueryLimits limits,
+            RpcHandler rpc,
+            QueryMetrics metrics,
+            Function<EventLoop, ? extends Backend> backends,
+            List<Upgrade> upgrades,
+            EventLoopGroup loops) {
+        this(listening, limits, rpc, new RequestMeter(new ClientQuotas(), null, metrics), backends, upgrades, loops);
+    }
+
     /**
      * Begins to listen.
      *
@@ -59,11 +73,11 @@ public final class QueryServer implements AutoCloseable {
             Listening listening,
             QueryLimits limits,
             RpcHandler rpc,
-            QueryMetrics metrics,
+            RequestMeter meter,
             Function<EventLoop, ? extends Backend> backends,
             List<Upgrade> upgrades,
             EventLoopGroup loops) {
-        port = new PortState(limits.withinDescriptors(), rpc, metrics, upgrades);
+        port = new PortState(limits.withinDescriptors(), rpc, meter, upgrades);
         List<EventExecutor> executors =
                 StreamSupport.stream(loops.spliterator(), false).toList();
         for (EventExecutor loop : executors) {
@@ -102,7 +116,14 @@ public final class QueryServer implements AutoCloseable {
     /** From now on, fails the readiness check and ends each connection with its answer, so that clients move away. */
     public void drain() {
         port.draining = true;
-        dispatchers.values().forEach(dispatcher -> dispatcher.execute(() -> dispatcher.tell(Upgrade.Event.DRAINING)));
+        dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::dismissUpgraded));
+    }
+
+    /** The same, but ends the WebSockets and event streams at an even pace over that time, so that their clients do not all arrive elsewhere at once. */
+    public void drainOver(Duration time) {
+        port.draining = true;
+        long endNanos = System.nanoTime() + time.toNanos();
+        dispatchers.values().forEach(dispatcher -> dispatcher.execute(() -> dispatcher.dismissUntil(endNanos)));
     }
 
     /**

@@ -159,6 +159,8 @@ final class RequestDecoder extends HttpRequestDecoder {
                     Route.Rejected.badRequest(
                             "Ledger-After: expected one Ledger-Token, or a block's height, a colon and its hash"),
                     out);
+        } else if (((RequestHeaders) request.headers()).sender().quota() < 0) {
+            reject(Route.Rejected.badRequest("Ledger-Quota: expected a whole number above 0"), out);
         } else if (upgrades.contains(RequestHeaders.upgradeOf(request))) {
             out.add(request);
             stop();
@@ -204,7 +206,7 @@ final class RequestDecoder extends HttpRequestDecoder {
                 headers.acceptsEvents(),
                 headers.acceptEncoding(),
                 RequestHeaders.ledgerAfterOf(request),
-                headers.forwardedFor(),
+                headers.sender(),
                 content);
     }
 

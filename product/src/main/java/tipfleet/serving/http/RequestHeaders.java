@@ -8,10 +8,13 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.serving.usage.Sender;
 
 /**
  * Keeps only the headers that the decoder or the server reads. A limit in bytes alone would let 8 KB of tiny headers
@@ -19,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestHeaders extends DefaultHttpHeaders {
     static final AsciiString LEDGER_AFTER = AsciiString.cached("ledger-after");
-    static final AsciiString FORWARDED_FOR = AsciiString.cached("x-forwarded-for");
     static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
     static final HttpHeadersFactory FACTORY = new HttpHeadersFactory() {
         @Override
@@ -46,19 +48,17 @@ final class RequestHeaders extends DefaultHttpHeaders {
             LEDGER_AFTER,
             LAST_EVENT_ID);
 
-    private static final AsciiString[] READ = Stream.concat(
-                    Stream.of(
-                            HttpHeaderNames.HOST,
-                            HttpHeaderNames.ACCEPT,
-                            HttpHeaderNames.ACCEPT_ENCODING,
-                            FORWARDED_FOR),
-                    KEPT.stream())
+    private static final AsciiString[] READ = Stream.of(
+                    List.of(HttpHeaderNames.HOST, HttpHeaderNames.ACCEPT, HttpHeaderNames.ACCEPT_ENCODING),
+                    Sender.HEADERS,
+                    KEPT)
+            .flatMap(Collection::stream)
             .toArray(AsciiString[]::new);
 
     private int hosts;
     private boolean acceptsEvents;
     private @Nullable String acceptEncoding;
-    private @Nullable String forwardedFor;
+    private Sender sender = Sender.UNSAID;
 
     /** The protocol that the request asks to change to, in lower case, or else nothing. */
     static String upgradeOf(HttpRequest request) {
@@ -100,10 +100,8 @@ final class RequestHeaders extends DefaultHttpHeaders {
         return acceptEncoding;
     }
 
-    /** The last such header. */
-    @Nullable
-    String forwardedFor() {
-        return forwardedFor;
+    Sender sender() {
+        return sender;
     }
 
     @Override
@@ -122,11 +120,12 @@ final class RequestHeaders extends DefaultHttpHeaders {
             acceptEncoding = value.toString();
             return this;
         }
-        if (FORWARDED_FOR.contentEqualsIgnoreCase(name)) {
-            forwardedFor = value.toString();
+        AsciiString lowerCase = AsciiString.of(name).toLowerCase();
+        if (Sender.HEADERS.contains(lowerCase)) {
+            sender = sender.with(lowerCase, value.toString());
             return this;
         }
-        if (!KEPT.contains(AsciiString.of(name).toLowerCase())) {
+        if (!KEPT.contains(lowerCase)) {
             return this;
         }
         if (size() == MAX_KEPT) {

@@ -20,13 +20,13 @@ import tipfleet.serving.api.EventStream;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
+import tipfleet.serving.usage.Bill;
 
 /**
  * Writes whole HTTP responses. Header lines are encoded once, or once a tip, and none holds a client's text. One event
  * loop owns each instance.
  */
 final class Responses {
-    private static final int BYTES_PER_COST_UNIT = 16 << 10;
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
@@ -84,7 +84,7 @@ final class Responses {
         }
         ByteBuf head = begin(out, to, status).writeBytes(headers);
         writeToken(to, tip, head);
-        writeCost(to, answer.bytes().remaining(), head);
+        writeCost(to, head);
         end(out, to, status, answer.gzip() == null ? head : head.writeBytes(GZIP), answer.bytes());
     }
 
@@ -102,6 +102,9 @@ final class Responses {
         } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
             openHead(out, to, null, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false);
             streamEnd(out, refused);
+        } else if (refused.equals(Bill.OVER_QUOTA) && to.bill != null) {
+            byte[] headers = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, "Retry-After: " + to.bill.secondsToWait());
+            write(out, to, Status.TOO_MANY_REQUESTS, headers, bodies.refusal(refused));
         } else {
             write(out, to, Status.UNAVAILABLE, lost ? LOST : REFUSED, bodies.refusal(refused));
         }
@@ -173,7 +176,7 @@ final class Responses {
                 .writeBytes(to.request.route() instanceof Route.Stream ? EVENTS : lines(JSON, NO_STORE))
                 .writeBytes(naming);
         writeToken(to, tip, head);
-        writeCost(to, 0, head);
+        writeCost(to, head);
         if (OpenResponse.isChunked(to.request)) {
             head.writeBytes(CHUNKED);
         }
@@ -202,6 +205,9 @@ final class Responses {
     private ByteBuf begin(ResponseWriter out, PendingRequest to, Status status) {
         metrics.responded(to.request.route(), status, to.arrivedNanos);
         ByteBuf head = out.buffer().writeBytes(status.line).writeBytes(date());
+        if (to.request.sender().wantsTiming() && to.bill != null) {
+            head.writeBytes(lines("Server-Timing: " + to.bill.timing(), "Timing-Allow-Origin: *"));
+        }
         return to.last ? head.writeBytes(CLOSE) : head;
     }
 
@@ -219,9 +225,9 @@ final class Responses {
     }
 
     /** Only a proxy meters its clients, so others are spared the bytes. */
-    private static void writeCost(PendingRequest to, int bodyBytes, ByteBuf head) {
-        if (to.isFromProxy() && to.request.route() instanceof Route.Gated route) {
-            head.writeBytes(lines("Ledger-Cost: " + (route.cost().units + bodyBytes / BYTES_PER_COST_UNIT)));
+    private static void writeCost(PendingRequest to, ByteBuf head) {
+        if (to.isFromProxy() && to.bill != null) {
+            head.writeBytes(lines("Ledger-Cost: " + to.bill.cost()));
         }
     }
 

@@ -47,7 +47,7 @@ public final class Standby implements AutoCloseable {
     Standby(EventLoop loop, Channel portListener, Collection<EventExecutor> portLoops, PortState port) {
         this.loop = loop;
 
-        PortState withoutUpgrades = new PortState(port.limits, port.rpc, port.metrics, List.of());
+        PortState withoutUpgrades = new PortState(port.limits, port.rpc, port.meter, List.of());
         refuser = new Dispatcher(withoutUpgrades, new Refusing(), loop, port.limits.bufferedBytes());
         // In this order, the listener's loop has added the handler by the time that it has answered its watch.
         portListener.pipeline().addFirst(new Intake(false));

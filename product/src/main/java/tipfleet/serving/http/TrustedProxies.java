@@ -4,11 +4,8 @@ import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.UUID;
+import tipfleet.serving.usage.Client;
 
 /** The hosts whose {@code X-Forwarded-For} is believed. Anyone else could take a new share of the fleet with each request. */
 public record TrustedProxies(List<IpSubnetFilterRule> subnets) {
@@ -35,19 +32,17 @@ public record TrustedProxies(List<IpSubnetFilterRule> subnets) {
     }
 
     /**
-     * Stands for the header's last element, which the proxy itself has added. That may be an address or any name. Shares are kept by
-     * address, so this is a hash of it in that form.
+     * The client that a trusted proxy names. Each proxy adds whom it heard from to the end of the header, so this is the last element that is not
+     * itself a trusted proxy. Whatever stands before that is the client's own word.
      */
-    static InetAddress clientNamed(String forwardedFor) {
-        String last = forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip();
-        UUID hash = UUID.nameUUIDFromBytes(last.getBytes(StandardCharsets.ISO_8859_1));
-        try {
-            return InetAddress.getByAddress(ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(hash.getMostSignificantBits())
-                    .putLong(hash.getLeastSignificantBits())
-                    .array());
-        } catch (UnknownHostException e) {
-            throw new IllegalStateException(e);
+    Client clientIn(String forwardedFor) {
+        for (int end = forwardedFor.length(); ; ) {
+            int comma = forwardedFor.lastIndexOf(',', end - 1);
+            Client named = Client.named(forwardedFor.substring(comma + 1, end).strip());
+            if (comma < 0 || !named.isAddress() || !has(named.share())) {
+                return named;
+            }
+            end = comma;
         }
     }
 }

@@ -11,7 +11,7 @@ public enum CostClass {
     /** Whole blocks, or work that is not known before it runs, as a batch's is. */
     SCAN(16);
 
-    /** What a proxy is told that such a read costs, beside its bytes. */
+    /** What such a read costs its client, beside its bytes. */
     public final int units;
 
     CostClass(int units) {

@@ -47,6 +47,8 @@ import tipfleet.serving.http.SharedTurns;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.SubscriptionCall;
+import tipfleet.serving.usage.Bill;
+import tipfleet.serving.usage.SocketMeter;
 import tipfleet.serving.websocket.BlockNaming.Source;
 
 /**
@@ -83,6 +85,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final Channel channel;
     private final Backend backend;
     private final SharedTurns turns;
+    private final SocketMeter meter;
     private final SocketMemory memory;
     private final InetAddress client;
     private final RunningTime time;
@@ -117,6 +120,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         this.backend = backend;
         this.turns = turns;
         this.memory = memory;
+        meter = channel.attr(SocketMeter.OF_CHANNEL).get();
         client = FairBudget.clientOf(channel);
         time = new RunningTime(channel.eventLoop().ticker());
         nodeLane = new NodeLane(time);
@@ -284,7 +288,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private void call(byte[] body, Runnable then) {
         ask(
-                backend::answer,
+                meter.before(backend::answer, Bill.Kind.REQUEST),
                 Call.rpc(body, client),
                 (source, answer) -> {
                     if (source == null) {
@@ -312,7 +316,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         // It takes no turn before its reply has been sent, since turns queue behind this message.
         subscriptions.put(subscription.id, subscription);
         ask(
-                backend::answer,
+                meter.before(backend::answer, Bill.Kind.REQUEST),
                 turnOf(Bytes.wrap(body), SubscriptionCall.firstPosition(subscription.id)),
                 (source, answer) -> {
                     if (answer.status() == Status.PARTIAL) {
@@ -337,7 +341,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
         askingForTip = true;
         tipIsDue = false;
-        askWithOthers(
+        ask(
+                this::answerWithOthers,
                 new Call(TIP.route(), TIP.target(), "", TIP.body(), client, CallDeadline.fromNow()),
                 (tip, _) -> tellSubscriptions(each -> each.catchUpTo(tip)),
                 refused -> tellSubscriptions(each -> each.refused(refused)));
@@ -350,8 +355,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         askForTip();
     }
 
-    private void askWithOthers(Call call, BiConsumer<@Nullable Source, Answer> onAnswer, Consumer<Refused> onRefusal) {
-        ask((same, recipient) -> turns.answer(same.body(), same, recipient), call, onAnswer, onRefusal);
+    private void answerWithOthers(Call call, Recipient recipient) {
+        turns.answer(call.body(), call, recipient);
     }
 
     private boolean unsubscribe(String id) {
@@ -524,7 +529,11 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         private void takeTurn() {
             queued = false;
             if (subscriptions.containsKey(id)) {
-                askWithOthers(turnOf(request, position), this::took, this::turnRefused);
+                ask(
+                        meter.before(WebSocketSession.this::answerWithOthers, Bill.Kind.TURN),
+                        turnOf(request, position),
+                        this::took,
+                        this::turnRefused);
             } else {
                 done();
             }

@@ -57,6 +57,33 @@ function drawStorage() {
     `Records are ${(storage.unrecordedMillis / 1000).toFixed(1)} s behind; ${number(storage.archiveReads)} reads by replicas`;
 }
 
+function drawGateways() {
+  const gateways = fleet.gateways ?? [];
+  const sum = (values) => values.reduce((total, value) => total + value, 0);
+  const rate = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+  const refused = ({ traffic }) => sum(Object.values(traffic.refusalsPerSecond));
+  // A client that is over its quota says nothing about the fleet's health.
+  const failing = (gateway) => refused(gateway) > (gateway.traffic.refusalsPerSecond.over_quota ?? 0) || !gateway.replicasReady;
+  byId("requests").textContent = gateways.length ? `${rate(sum(gateways.map(({ traffic }) => traffic.requestsPerSecond)))} a second` : "unknown";
+  byId("requests-detail").textContent = gateways.length
+    ? `${rate(sum(gateways.map(refused)))} a second are refused; ${gateways.length} ${gateways.length > 1 ? "gateways" : "gateway"}`
+    : "No gateway reports";
+  byId("gateway-list").hidden = !gateways.length;
+  byId("gateways-listed").textContent = "In the last 10 s" + (gateways.length > MOST_ROWS ? `; the first ${MOST_ROWS} are shown` : "");
+  const listed = gateways.toSorted((a, b) => failing(b) - failing(a) || byName(a.address, b.address)).slice(0, MOST_ROWS);
+  byId("gateways").replaceChildren(...listed.map((gateway) => {
+    const { requestsPerSecond, p99Millis, meanWaitMillis, refusalsPerSecond } = gateway.traffic;
+    const row = element("tr", "");
+    row.append(element("td", gateway.address, failing(gateway) ? "refusing" : "serving"), ...[
+      gateway.zone ?? "", gateway.version, `${gateway.replicasReady} of ${gateway.replicas}`, number(gateway.connections),
+      rate(requestsPerSecond), p99Millis === null ? "" : `≤ ${number(p99Millis)} ms`,
+      ...["tip", "replica", "archive", "upstream"].map((part) => meanWaitMillis[part].toFixed(1)),
+      Object.entries(refusalsPerSecond).map(([code, each]) => `${rate(each)} ${code}`).join(", "),
+    ].map((text) => element("td", text)));
+    return row;
+  }));
+}
+
 // The head's branch takes the top lane. Each other branch takes the first lane that is free at its heights.
 function assignLanes(blocks) {
   const byHash = new Map(blocks.map((block) => [block.hash, block]));
@@ -165,6 +192,7 @@ async function refresh() {
   byId("connection").textContent = `As ${fleet.source} saw it at ${new Date().toLocaleTimeString()}`;
   drawFigures();
   drawStorage();
+  drawGateways();
   drawTree();
   drawReplicas();
 }

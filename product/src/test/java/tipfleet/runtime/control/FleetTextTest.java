@@ -24,7 +24,8 @@ class FleetTextTest {
             List.of(),
             new FleetView.Storage(999, 12, 1, 4_500, 3, 1_234),
             1,
-            List.of(new FleetView.Zone("west", 1000, 999, 3, 1, 42, false)));
+            List.of(new FleetView.Zone("west", 1000, 999, 3, 1, 42, false)),
+            List.of());
 
     @Test
     void aLargeFleetListsOnlyWhatNeedsALook() {
@@ -59,6 +60,7 @@ class FleetTextTest {
                 List.of(),
                 null,
                 1,
+                List.of(),
                 List.of());
 
         assertThat(FleetText.status(empty, true)).doesNotContain("serving").contains("1 awaiting a block");

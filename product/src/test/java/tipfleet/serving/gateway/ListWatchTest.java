@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.Reloading;
 import tipfleet.runtime.os.SetupException;
 
 class ListWatchTest {
@@ -17,7 +19,7 @@ class ListWatchTest {
 
     @Test
     void aChangeIsReportedOnce() throws IOException {
-        ListWatch watch = watch("127.0.0.1:1");
+        var watch = watch("127.0.0.1:1");
         assertThat(watch.poll()).isEmpty();
 
         write("127.0.0.1:1\r\n127.0.0.1:2 # new");
@@ -28,7 +30,7 @@ class ListWatchTest {
 
     @Test
     void aListThatIsEmptyMalformedOrGoneTakesNoReplicaAway() throws IOException {
-        ListWatch watch = watch("127.0.0.1:1");
+        var watch = watch("127.0.0.1:1");
 
         write("");
         assertThat(watch.poll()).isEmpty();
@@ -45,9 +47,9 @@ class ListWatchTest {
         assertThatThrownBy(() -> watch("# none yet")).isInstanceOf(SetupException.class);
     }
 
-    private ListWatch watch(String list) throws IOException {
+    private Reloading<List<Endpoint>> watch(String list) throws IOException {
         Path file = write(list);
-        return new ListWatch(() -> ReplicaUrls.read(file));
+        return ListWatch.of(() -> ReplicaUrls.read(file));
     }
 
     private Path write(String list) throws IOException {

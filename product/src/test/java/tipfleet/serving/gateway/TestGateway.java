@@ -25,6 +25,8 @@ import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.TrustedProxies;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.usage.ClientQuotas;
+import tipfleet.serving.usage.SlowLog;
 import tipfleet.serving.websocket.WebSocketUpgrade;
 
 /** A real gateway on a free port, whose polls the test answers. */
@@ -39,6 +41,10 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     public volatile boolean holdingPolls;
 
     public final Gateway gateway;
+    public final ClientQuotas quotas = new ClientQuotas();
+
+    /** Every request counts as slow. */
+    public final List<String> slowLines = new CopyOnWriteArrayList<>();
 
     final PauselessClock clock = new PauselessClock();
 
@@ -70,7 +76,11 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 Duration.ZERO,
                 serveLost,
                 TrustedProxies.parse(List.of("127.0.0.8/30")));
-        var extensions = new Gateway.Extensions((_, fleet) -> byOurClock(fleet), List.of(new WebSocketUpgrade()));
+        var extensions = new Gateway.Extensions(
+                (_, fleet) -> byOurClock(fleet),
+                List.of(new WebSocketUpgrade()),
+                quotas,
+                new SlowLog(Duration.ZERO, slowLines::add));
         gateway = new Gateway(settings, network, this, extensions, null, loops, hub, clock);
         if (replicas.length > 0) {
             gateway.setReplicas(List.of(replicas));

@@ -23,6 +23,7 @@ import tipfleet.serving.api.Sample;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.serving.usage.Client;
 
 /** The calls that a port makes by itself for one request. */
 class InnerCallsTest implements Backend {
@@ -56,7 +57,9 @@ class InnerCallsTest implements Backend {
                 .hasSize(count)
                 .extracting(Call::deadline)
                 .containsOnly(calls.getFirst().deadline());
-        assertThat(calls).extracting(Call::client).containsOnly(TrustedProxies.clientNamed("wallet"));
+        assertThat(calls)
+                .extracting(Call::client)
+                .containsOnly(Client.named("wallet").share());
     }
 
     @Override

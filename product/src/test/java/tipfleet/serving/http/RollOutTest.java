@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.api.Sample;
+import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.rpc.JsonRpc;
 
 /** What balancers and pooled clients need of a server that is full, or is about to stop. */
@@ -28,6 +33,43 @@ class RollOutTest {
                 pooled.send(Wire.request("GET", "/v1/tip").repeat(3)).readAll();
         assertThat(responses).extracting(Wire.Response::status).containsExactly(200, 200, 200);
         assertThat(responses.getLast().headers()).containsEntry("Connection", "close");
+    }
+
+    @Test
+    void longDrainEndsSocketsAndStreamsAFewAtATime() throws IOException {
+        List<Wire> sockets = new ArrayList<>();
+        List<Wire> streams = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            sockets.add(replica.connect().send(Wire.request("GET", "/rpc", Wire.webSocketHeaders())));
+            sockets.getLast().readHead();
+            streams.add(replica.connect().send(Wire.request("GET", "/v1/stream")));
+            streams.getLast().readHead();
+        }
+        long beganNanos = System.nanoTime();
+
+        replica.server.drainOver(Duration.ofSeconds(2));
+
+        // The chance that a hundred random moments all fall in the first half is nil, and a busy machine only makes
+        // them later.
+        List<CompletableFuture<Duration>> ends = Stream.of(sockets, streams)
+                .map(wires ->
+                        CompletableFuture.supplyAsync(() -> untilAllEnd(wires, beganNanos), Thread::startVirtualThread))
+                .toList();
+        assertThat(ends).allSatisfy(end -> assertThat(end.join()).isGreaterThan(Duration.ofSeconds(1)));
+    }
+
+    private static Duration untilAllEnd(List<Wire> wires, long sinceNanos) {
+        assertThat(wires)
+                .allSatisfy(wire -> assertThat(new String(wire.rest(), StandardCharsets.ISO_8859_1))
+                        .contains("stopping"));
+        return Duration.ofNanos(System.nanoTime() - sinceNanos);
+    }
+
+    @Test
+    void gatewayDrainsLongUnlessNoBalancerCanReachIt() {
+        assertThat(GatewaySettings.defaultDrainTime("0.0.0.0")).hasSeconds(30);
+        assertThat(GatewaySettings.defaultDrainTime("127.0.0.5")).hasSeconds(1);
+        assertThat(GatewaySettings.defaultDrainTime("::1")).hasSeconds(1);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
@@ -45,6 +47,11 @@ import tipfleet.serving.http.Wire;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.serving.rpc.SubscriptionCall;
+import tipfleet.serving.usage.Client;
+import tipfleet.serving.usage.ClientQuotas;
+import tipfleet.serving.usage.RequestMeter;
+import tipfleet.serving.usage.Sender;
+import tipfleet.serving.usage.SocketMeter;
 
 /** What a WebSocket's client can make the server keep or wait for, with frames that no library would choose. */
 class SocketLimitsTest {
@@ -365,6 +372,8 @@ class SocketLimitsTest {
     /** A socket whose calls wait in {@link #asked}. */
     private EmbeddedChannel embedded(WebSocketUpgrade port) {
         EmbeddedChannel socket = new EmbeddedChannel();
+        RequestMeter meter = new RequestMeter(new ClientQuotas(), null, new QueryMetrics(new PrometheusRegistry()));
+        socket.attr(SocketMeter.OF_CHANNEL).set(new SocketMeter(meter, Client.named("anyone"), Sender.UNSAID));
         HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/rpc");
         for (String header : Wire.webSocketHeaders()) {
             request.headers().add(header.substring(0, header.indexOf(':')), header.substring(header.indexOf(' ') + 1));

@@ -4,8 +4,8 @@ package tipfleet.serving.answer;
  * Hears what a client's request waits for and uses on its way through a gateway. It decides nothing, so pure code may tell it. Whichever thread
  * has the call tells it, one at a time.
  */
-public interface CallTrace {
-    CallTrace NONE = new CallTrace() {};
+public interface RequestTrace {
+    RequestTrace NONE = new RequestTrace() {};
 
     /** A call waits for one of these at a time. The proof of the tip travels beside them. */
     enum Wait {
