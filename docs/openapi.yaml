@@ -255,6 +255,29 @@ paths:
         '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
+    post:
+      operationId: listPaymentsOfAccounts
+      tags: [queries]
+      summary: The same, but only the items whose `from` or `to` is one of these accounts
+      parameters:
+        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/At'
+        - $ref: '#/components/parameters/LedgerAfter'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accounts]
+              properties:
+                accounts: {type: array, maxItems: 10000, items: {type: string, pattern: '^0[xX][0-9a-fA-F]{40}$'}}
+      responses:
+        '200': {$ref: '#/components/responses/Payments'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
 
   /v1/transactions:
     get:
@@ -397,13 +420,17 @@ paths:
     get:
       operationId: streamTips
       tags: [queries]
-      summary: Server-sent events of tips or blocks, forks and marks
+      summary: Server-sent events of tips, blocks or some accounts' payments, forks and marks
       description: >-
         The data of a `tip`, `block`, `safe`, `finalized` or `following` event is a HeaderAnswer, of a `fork` event a
-        ForkAnswer, of a `lost` event an Absence, and of the closing `unavailable` event a Refusal.
+        ForkAnswer, of a `payments` event a WatchedPaymentsAnswer, of a `lost` event an Absence, and of the closing `unavailable` event a Refusal.
       parameters:
         - $ref: '#/components/parameters/LedgerAfter'
         - {name: blocks, in: query, description: Send every block in place of tips., schema: {type: string, enum: [all]}}
+        - name: account
+          in: query
+          description: Send these accounts' payments in place of tips, one event for each block that has any. Not together with `blocks`.
+          schema: {type: array, maxItems: 100, items: {type: string, pattern: '^0[xX][0-9a-fA-F]{40}$'}}
         - name: after
           in: query
           description: The last block that the client has. Last-Event-ID wins over it.
@@ -1366,6 +1393,18 @@ components:
         blockHash: {$ref: '#/components/schemas/Hash'}
         items: {type: array, items: {$ref: '#/components/schemas/Payment'}}
         asOf: {$ref: '#/components/schemas/BlockName'}
+    WatchedPaymentsAnswer:
+      type: object
+      required: [block, data]
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data:
+          type: object
+          required: [height, hash, items]
+          properties:
+            height: {$ref: '#/components/schemas/Count'}
+            hash: {$ref: '#/components/schemas/Hash'}
+            items: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Payment'}}
     TransferKind: {type: string, enum: [payment, coin, creation, token, wrap, unwrap, erc721, erc1155]}
     Asset: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$', description: "A token's contract, or null for the ledger's own coin."}
     Payment:

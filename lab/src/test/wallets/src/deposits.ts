@@ -19,8 +19,11 @@ interface Books {
   undone: number;
 }
 
+const MOST_STREAMED = 100;
+const MOST_POSTED = 10_000;
+
 const [url = "", addresses = "", file = ""] = process.argv.slice(2);
-const watched = new Set(readFileSync(addresses, "utf8").toLowerCase().split(/\s+/));
+const watched = new Set(readFileSync(addresses, "utf8").toLowerCase().trim().split(/\s+/));
 const api = createClient<paths>({ baseUrl: url });
 
 function answered<T>(result: { data?: { data: T }; response: Response }): T {
@@ -39,24 +42,40 @@ async function load(): Promise<Books> {
   return save({ checkpoint: answered(await api.GET("/v1/tip")), pending: [], credited: [], creditedTo: -1, undone: 0 });
 }
 
-async function depositsIn(block: string): Promise<string[]> {
-  const { items } = answered(await api.GET("/v1/blocks/{block}/payments", { params: { path: { block } } }));
-  return items
+/** For more addresses than a stream takes. Beyond what a post takes, it reads all of the block's payments. */
+async function paymentsIn(block: string): Promise<Schemas["Payment"][]> {
+  const params = { path: { block } };
+  const path = "/v1/blocks/{block}/payments";
+  const body = watched.size <= MOST_POSTED ? { accounts: [...watched] } : undefined;
+  return answered(await (body ? api.POST(path, { params, body }) : api.GET(path, { params }))).items;
+}
+
+/** A watched address may also be an item's sender, which is no deposit. */
+function record(books: Books, { height, hash }: Schemas["BlockName"], items: Schemas["Payment"][]): Books {
+  const found = items
     .filter(({ to }) => watched.has(to))
-    .map(({ transactionHash, position }) => transactionHash + (position === null ? "" : `/${String(position)}`));
+    .map(({ transactionHash, position }) => ({
+      height,
+      id: transactionHash + (position === null ? "" : `/${String(position)}`),
+    }));
+  return save({ ...books, checkpoint: { height, hash }, pending: [...books.pending, ...found] });
 }
 
 async function handle(books: Books, event: string, text: string): Promise<Books> {
+  if (event === "payments") {
+    const block = (JSON.parse(text) as Schemas["WatchedPaymentsAnswer"]).data;
+    return record(books, block, block.items);
+  }
   if (event === "block") {
     const block = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
-    const found = (await depositsIn(block.hash)).map((id) => ({ height: block.height, id }));
-    return save({ ...books, checkpoint: block, pending: [...books.pending, ...found] });
+    return record(books, block, await paymentsIn(block.hash));
   }
   if (event === "finalized") {
-    const { height } = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
+    const { height, hash } = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
     const final = books.pending.filter((deposit) => deposit.height <= height).map((deposit) => deposit.id);
     return save({
       ...books,
+      checkpoint: height > books.checkpoint.height ? { height, hash } : books.checkpoint,
       pending: books.pending.slice(final.length),
       credited: [...books.credited, ...final],
       creditedTo: Math.max(books.creditedTo, height),
@@ -100,11 +119,12 @@ async function follow(): Promise<void> {
   const { height, hash } = (await books).checkpoint;
   const ended = new EventTarget();
   const fail = () => ended.dispatchEvent(new Event("end"));
-  const stream = new EventSource(`${url}/v1/stream?blocks=all&after=${String(height)}:${hash}`, {
+  const wanted = watched.size <= MOST_STREAMED ? `account=${[...watched].join("&account=")}` : "blocks=all";
+  const stream = new EventSource(`${url}/v1/stream?${wanted}&after=${String(height)}:${hash}`, {
     fetch: fetchWatched(fail),
   });
   stream.onerror = fail;
-  for (const event of ["block", "fork", "finalized", "lost", "unavailable"]) {
+  for (const event of ["payments", "block", "fork", "finalized", "lost", "unavailable"]) {
     stream.addEventListener(event, (message) => {
       books = books.then((before) => handle(before, event, message.data as string));
       books.catch(fail);

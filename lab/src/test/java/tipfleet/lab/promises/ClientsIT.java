@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.Chromium;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -75,18 +78,23 @@ class ClientsIT {
         }
     }
 
-    @Test
+    /** So many addresses take a stream of payments, a post for each block, or all of each block's payments. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 10_000, 10_001})
     @SuppressWarnings("try") // The watcher only has to be running.
-    void aWatcherCreditsEachDepositOnceThroughForksAndRestarts() throws Exception {
-        Path books = folder.resolve("books.json");
-        Path addresses = Files.writeString(folder.resolve("addresses"), EXCHANGE + "\n");
+    void aWatcherCreditsEachDepositOnceThroughForksAndRestarts(int count) throws Exception {
+        Path books = folder.resolve("books-" + count + ".json");
+        Path addresses = Files.write(
+                folder.resolve("addresses"),
+                Stream.concat(Stream.of(EXCHANGE), IntStream.range(1, count).mapToObj(i -> HandLedger.address(100 + i)))
+                        .toList());
         long start = tip.height();
         try (Child watcher = node("deposits.js", fleet.url(GATEWAY), addresses, books)) {
             await().atMost(Child.PATIENCE).until(() -> Files.exists(books));
             grow(FINALITY);
             growAndFork(4);
             grow(3);
-            awaitCheckpoint(books);
+            awaitDeposits(books, start);
 
             fleet.kill(GATEWAY);
             fork(3);
@@ -94,7 +102,7 @@ class ClientsIT {
             fleet.restart(GATEWAY);
             growAndFork(2);
             grow(3);
-            awaitCheckpoint(books);
+            awaitDeposits(books, start);
         }
         // The branch that it last saw is abandoned, and then buried deep in settled history.
         fork(3);
@@ -285,14 +293,16 @@ class ClientsIT {
         return tip.chain().takeWhile(block -> block.height() > height).toList().reversed().stream();
     }
 
-    private void awaitCheckpoint(Path books) {
-        await().atMost(Child.PATIENCE)
-                .pollInterval(Duration.ofMillis(20))
-                .until(() -> Http.JSON
-                        .readTree(books)
-                        .at("/checkpoint/hash")
-                        .asString()
-                        .equals(tip.hash()));
+    /** Waits until the books have each deposit of the tip's chain, pending or credited, and no other. */
+    private void awaitDeposits(Path books, long start) {
+        List<String> expected = blocksAbove(start).flatMap(ClientsIT::deposits).toList();
+        await().atMost(Child.PATIENCE).pollInterval(Duration.ofMillis(20)).untilAsserted(() -> {
+            JsonNode kept = Http.JSON.readTree(books);
+            assertThat(Stream.concat(
+                            kept.get("credited").valueStream().map(JsonNode::asString),
+                            kept.get("pending").findValuesAsString("id").stream()))
+                    .containsExactlyElementsOf(expected);
+        });
     }
 
     private void growAndFork(int times) {

@@ -6,8 +6,10 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;
 import tipfleet.serving.etherscan.Etherscan;
+import tipfleet.serving.query.AccountSet;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.CostClass;
+import tipfleet.serving.query.PaymentsRead;
 import tipfleet.serving.rpc.SmallCall;
 
 /**
@@ -15,7 +17,7 @@ import tipfleet.serving.rpc.SmallCall;
  *
  * @param target the path and the query as the client sent them, in ISO 8859-1
  * @param position where a response of several {@link tipfleet.serving.api.Turn}s stands, and otherwise empty
- * @param body empty except for JSON-RPC and posted forms
+ * @param body empty except for JSON-RPC, posted forms and accounts
  * @param client whose share of a {@link tipfleet.runtime.net.FairBudget} it takes
  * @param trace stays on this machine
  */
@@ -29,6 +31,9 @@ public record Call(
         RequestTrace trace) {
     /** No client's target has a space in it. */
     private static final String HAS_PASSED = "passed ";
+
+    /** A replica of release 0.8.0 refuses it as an unknown route, so it never answers a watcher's turn. */
+    private static final String WATCHING = "watching accounts";
 
     /** One that nobody traces. */
     public Call(
@@ -64,17 +69,35 @@ public record Call(
         return new Call(query, innerTarget, "", Bytes.EMPTY, client, deadline, trace);
     }
 
+    /** The turn of streams that watch those accounts, made in this call's name. */
+    public Call watching(AccountSet accounts, String sharedPosition) {
+        var stream = new Route.Stream(false, null, accounts);
+        return new Call(stream, WATCHING, sharedPosition, accounts.packed(), client, deadline, trace);
+    }
+
     /** What a whole request asks for. A gateway and its replica each find it in this way. */
     public static Route routeOf(HttpMethod method, String target, Bytes body) {
+        if (target.equals(WATCHING)) {
+            return new Route.Stream(false, null, new AccountSet(body));
+        }
         BlockName block = target.startsWith(HAS_PASSED) ? BlockName.parse(target.substring(HAS_PASSED.length())) : null;
         Route route = block != null
                 ? new Route.HasPassed(block)
-                : Etherscan.isTarget(target) ? Etherscan.route(method, target, body) : Router.route(method, target);
+                : Etherscan.isTarget(target)
+                        ? Etherscan.route(method, target, body)
+                        : Router.route(method, target, body);
         return route instanceof Route.Rpc ? SmallCall.route(body.array()) : route;
     }
 
     public CostClass cost() {
         return route.cost();
+    }
+
+    /** Whether {@link #routeOf} finds its route only with the method POST. */
+    public boolean isPosted() {
+        return isRpc()
+                || (route.read() instanceof PaymentsRead read
+                        && !read.accounts().isEvery());
     }
 
     public boolean isRpc() {

@@ -10,22 +10,27 @@ import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.query.AccountSet;
 import tipfleet.serving.query.BlockId.Tag;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.Lookup;
+import tipfleet.serving.query.PaymentSearch;
+import tipfleet.serving.query.PaymentsRead;
 
 /**
  * One {@link Turn} of the server-sent stream: the events that bring a client from its position to the tip.
  *
  * <p>Each turn is admitted like a query, so a query that starts after an event is never older, on any replica (P2). A
- * client that reads slowly is given no turn meanwhile, so nothing queues for it.
+ * client that reads slowly is given no turn meanwhile, so nothing queues for it. A turn of streams that watch accounts gives a
+ * {@link WatchAnswer}.
  */
 public final class EventStream {
     /** So that a turn stays a cheap query, however far behind the client is. */
     static final int MOST_BLOCKS_A_TURN = 128;
 
     private static final long NO_MARK = -1;
+    private static final String NEXT_INDEX = "@";
 
     /** What the client has been told about the ledger as a whole. */
     private enum Told {
@@ -37,32 +42,41 @@ public final class EventStream {
     /**
      * What has been sent, with the heights of the marks.
      *
-     * @param searched how far down the client's branch earlier turns have looked for the chain. Release 0.6.0 ignores it
+     * @param searched how far down the client's branch earlier turns have looked for the chain
+     * @param nextIndex if above 0, the payments of the locator's last block have been sent only below this transaction
      */
     private record Position(
             Told told,
             long safe,
             long finalized,
             @Nullable BlockLocator locator,
-            @Nullable BlockName searched) {
+            @Nullable BlockName searched,
+            int nextIndex) {
         static Position parse(String text) {
-            String[] words = text.split(" ", -1);
+            String[] halves = text.split(NEXT_INDEX, -1);
+            String[] words = halves[0].split(" ", -1);
             return new Position(
                     Told.valueOf(words[0]),
                     Long.parseLong(words[1]),
                     Long.parseLong(words[2]),
                     BlockLocator.parse(words[3]),
-                    words.length > 4 ? BlockName.parse(words[4]) : null);
+                    words.length > 4 ? BlockName.parse(words[4]) : null,
+                    halves.length > 1 ? Integer.parseInt(halves[1]) : 0);
         }
 
         Position searchedTo(BlockName block) {
-            return new Position(told, safe, finalized, locator, block);
+            return new Position(told, safe, finalized, locator, block, 0);
+        }
+
+        Position sentTo(PaymentsRead.Part part) {
+            return new Position(told, safe, finalized, locator, null, part.endsBlock() ? 0 : part.endIndex());
         }
 
         @Override
         public String toString() {
             return told + " " + safe + " " + finalized + " " + Objects.toString(locator, "")
-                    + (searched == null ? "" : " " + searched);
+                    + (searched == null ? "" : " " + searched)
+                    + (nextIndex == 0 ? "" : NEXT_INDEX + nextIndex);
         }
     }
 
@@ -80,13 +94,12 @@ public final class EventStream {
     public static String firstPosition(Route.Stream route) {
         BlockName after = route.after();
         BlockLocator locator = after == null ? null : new BlockLocator(List.of(after));
-        return new Position(Told.NOTHING, NO_MARK, NO_MARK, locator, null).toString();
+        return new Position(Told.NOTHING, NO_MARK, NO_MARK, locator, null, 0).toString();
     }
 
     /** The ledger is lost when it has left the tip's chain by a fork that the fleet cannot follow. */
     public static Answer turn(Route.Stream route, String position, Admitted at, boolean ledgerLost, Bodies bodies) {
-        return new Answer(
-                Status.OK, new EventStream(at, bodies).turn(route.everyBlock(), Position.parse(position), ledgerLost));
+        return new Answer(Status.OK, new EventStream(at, bodies).turn(route, Position.parse(position), ledgerLost));
     }
 
     /** The last event: silence must not pass for a quiet ledger (P3). */
@@ -98,7 +111,11 @@ public final class EventStream {
                 .finish();
     }
 
-    private ByteBuffer turn(boolean everyBlock, Position from, boolean ledgerLost) {
+    private ByteBuffer turn(Route.Stream route, Position from, boolean ledgerLost) {
+        AccountSet accounts = route.accounts();
+        if (accounts != null && from.nextIndex() > 0) {
+            return accounts.equals(AccountSet.NONE) ? WatchAnswer.Gap.of(1) : restOfBlock(accounts, from);
+        }
         BlockLocator.Fork fork = fork(from);
         if (fork != null
                 && fork.undoesFinalized(Objects.requireNonNull(from.locator()).last(), at)) {
@@ -113,17 +130,32 @@ public final class EventStream {
             event("following", null, bodies.header(tip, tip));
         }
         BlockName known = undoFork(from, fork);
-        BlockName last = everyBlock ? blocksAfter(known, fork) : tipAfter(from.told() == Told.NOTHING ? null : known);
-        boolean behind = last.height() < tip.height();
+        PaymentsRead.Part reached = null;
+        BlockName last;
+        if (accounts == null) {
+            last = route.everyBlock() ? blocksAfter(known, fork) : tipAfter(from.told() == Told.NOTHING ? null : known);
+        } else {
+            // After a fork with no known ancestor, any block may be new to the watcher.
+            long below = known != null
+                    ? known.height()
+                    : (fork != null ? at.snapshot().firstHeight() : tip.height()) - 1;
+            if (below < tip.height() && accounts.equals(AccountSet.NONE)) {
+                return WatchAnswer.Gap.of(tip.height() - below);
+            }
+            reached = below < tip.height() ? paymentsAbove(below, accounts) : null;
+            last = BlockName.of(reached == null ? tip : reached.block());
+        }
+        boolean midBlock = reached != null && !reached.endsBlock();
+        boolean behind = midBlock || last.height() < tip.height();
         // A mark must never run ahead of the blocks that the client has. Nor may it have deposits credited on a dead
         // branch.
         boolean holdsMarks = behind || ledgerLost;
         long safe = holdsMarks ? kept(from.safe(), known) : mark(Tag.SAFE, kept(from.safe(), known));
         long finalized =
                 holdsMarks ? kept(from.finalized(), known) : mark(Tag.FINALIZED, kept(from.finalized(), known));
-        if (ledgerLost) {
+        if (ledgerLost && !midBlock) {
             lost("the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks");
-        } else if (out.length() == 0) {
+        } else if (out.length() == 0 && !midBlock) {
             out.raw(": confirmed\n\n");
         }
         BlockLocator locator = from.locator();
@@ -135,8 +167,31 @@ public final class EventStream {
                 safe,
                 finalized,
                 moved ? BlockLocator.at(last, at) : locator,
-                null);
+                null,
+                midBlock ? Objects.requireNonNull(reached).endIndex() : 0);
         return Turn.end(out, next.toString(), behind).finish();
+    }
+
+    /** Sends the payments of some blocks above that height, and returns the part that the search ended with. */
+    private PaymentsRead.Part paymentsAbove(long height, AccountSet accounts) {
+        List<PaymentsRead.Part> parts = new PaymentSearch(at.newView(), accounts).above(height, TurnTime::isUp);
+        parts.forEach(part -> WatchAnswer.write(part, tip, out));
+        PaymentsRead.Part last = parts.getLast();
+        if (last.endsBlock()) {
+            // This is no event, but an EventSource reconnects with the id. Without one, it would start again at a later
+            // tip.
+            out.raw(": searched\nid: " + BlockName.of(last.block()) + "\n\n");
+        }
+        return last;
+    }
+
+    /** An event that has begun is finished before all else, even if a fork has taken its block. The next turn tells of that. */
+    private ByteBuffer restOfBlock(AccountSet accounts, Position from) {
+        ChainView chain = at.newView();
+        BlockHeader block = chain.stored(Objects.requireNonNull(from.locator()).last());
+        PaymentsRead.Part part = new PaymentSearch(chain, accounts).inBlock(block, from.nextIndex());
+        WatchAnswer.write(part, tip, out);
+        return Turn.end(out, from.sentTo(part).toString(), true).finish();
     }
 
     private void lost(String message) {

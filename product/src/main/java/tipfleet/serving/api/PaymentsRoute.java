@@ -2,18 +2,22 @@ package tipfleet.serving.api;
 
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.serving.query.AccountSet;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.Lookup;
 import tipfleet.serving.query.PaymentsRead;
 
-/** All of a block's payments and transfers in one answer, which is made in {@link ResultPart}s if it is large. */
+/** A block's payments and transfers, or those of the accounts that were posted, in one answer, which is made in {@link ResultPart}s if it is large. */
 record PaymentsRoute(PaymentsRead read) implements Route.Query<PaymentsRead.Part> {
     static Route parse(RestTarget target) {
         BlockId block = target.key("block", Parameters::blockId);
         target.requireNoParameters();
-        return new PaymentsRoute(new PaymentsRead(block, 0));
+        Bytes posted = target.posted();
+        return new PaymentsRoute(
+                new PaymentsRead(block, posted == null ? AccountSet.EVERY : PostedAccounts.parse(posted), 0));
     }
 
     @Override
@@ -21,13 +25,14 @@ record PaymentsRoute(PaymentsRead read) implements Route.Query<PaymentsRead.Part
         ResultPart resumed = position.isEmpty() ? null : ResultPart.parse(position);
         Lookup<PaymentsRead.Part> found = resumed == null
                 ? read.run(chain)
-                : new PaymentsRead(read.block(), resumed.firstIndex()).run(chain.resumedAt(resumed.block()));
+                : new PaymentsRead(read.block(), read.accounts(), resumed.firstIndex())
+                        .run(chain.resumedAt(resumed.block()));
         return bodies.answer(found, chain, part -> {
             JsonOut json = resumed == null
                     ? open(part.block(), chain.at(), bodies.beginData(chain.servedTip()))
                     : new JsonOut();
-            items(part, json);
-            if (part.endIndex() == part.block().transactionCount()) {
+            part.items().forEach(each -> item(each, json.separate()));
+            if (part.endsBlock()) {
                 return new Answer(Status.OK, json.raw("]}}").finish());
             }
             ResultPart next = new ResultPart(BlockName.of(part.block()), part.endIndex());
@@ -42,12 +47,12 @@ record PaymentsRoute(PaymentsRead read) implements Route.Query<PaymentsRead.Part
         return (at == null ? json : RestObjects.asOf(BlockName.of(at), json)).raw(",\"items\":[");
     }
 
-    private static void items(PaymentsRead.Part part, JsonOut json) {
-        for (PaymentsRead.Payment each : part.items()) {
-            RestObjects.openTransfer(each.transfer(), json.separate());
-            json.raw(",\"transactionHash\":").hex(each.transaction());
-            json.raw(",\"index\":").number(each.index());
-            json.raw(",\"position\":").raw(String.valueOf(each.position())).raw("}");
-        }
+    static JsonOut item(PaymentsRead.Payment payment, JsonOut json) {
+        RestObjects.openTransfer(payment.transfer(), json);
+        json.raw(",\"transactionHash\":").hex(payment.transaction());
+        json.raw(",\"index\":").number(payment.index());
+        return json.raw(",\"position\":")
+                .raw(String.valueOf(payment.position()))
+                .raw("}");
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.query.BlockName;
 
@@ -18,11 +19,19 @@ final class RestTarget {
 
     private final String segment;
     private final String query;
+    private final @Nullable Bytes posted;
     private @Nullable BlockName at;
 
-    RestTarget(String segment, String query) {
+    RestTarget(String segment, String query, @Nullable Bytes posted) {
         this.segment = segment;
         this.query = query;
+        this.posted = posted;
+    }
+
+    /** The body of a POST. Null for any other method. */
+    @Nullable
+    Bytes posted() {
+        return posted;
     }
 
     /** What the path has in place of its pattern's star. */

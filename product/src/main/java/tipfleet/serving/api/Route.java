@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.query.AccountSet;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.CostClass;
@@ -103,8 +104,15 @@ public sealed interface Route {
         String label();
     }
 
-    /** The event stream, for a client that has the chain up to {@code after}. */
-    record Stream(boolean everyBlock, @Nullable BlockName after) implements Gated {
+    /**
+     * The event stream, for a client that has the chain up to {@code after}.
+     *
+     * @param accounts null unless it sends their payments in place of headers
+     */
+    record Stream(
+            boolean everyBlock,
+            @Nullable BlockName after,
+            @Nullable AccountSet accounts) implements Gated {
         @Override
         public CostClass cost() {
             return CostClass.PAGE;

@@ -3,8 +3,14 @@ package tipfleet.serving.api;
 import static tipfleet.serving.api.Parameters.field;
 
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.serving.query.AccountSet;
 import tipfleet.serving.query.BlockName;
 
 /** Turns a method and a request target into a {@link Route}. Total: every mistake becomes a rejection. */
@@ -39,8 +45,10 @@ public final class Router {
 
     private static final String VERSION = "/v1/";
     private static final String READ_METHODS = "GET, HEAD, OPTIONS";
-    private static final String ROOT_METHODS = "GET, HEAD, POST, OPTIONS";
+    private static final String READ_OR_POST_METHODS = "GET, HEAD, POST, OPTIONS";
     private static final String RPC_METHODS = "POST, OPTIONS";
+
+    private static final Pattern PAYMENTS = Pattern.compile("/v1/blocks/[^/?#]*/payments($|[?#])");
 
     private static final Route UNKNOWN = new Route.Rejected(
             Status.NOT_FOUND,
@@ -50,9 +58,13 @@ public final class Router {
     private Router() {}
 
     public static Route route(HttpMethod method, String target) {
+        return route(method, target, Bytes.EMPTY);
+    }
+
+    public static Route route(HttpMethod method, String target, Bytes body) {
         Route route;
         try {
-            route = parse(withoutAuthority(target));
+            route = parse(withoutAuthority(target), method.equals(HttpMethod.POST) ? body : null);
         } catch (IllegalArgumentException e) {
             route = Route.Rejected.badRequest(String.valueOf(e.getMessage()));
         }
@@ -68,14 +80,19 @@ public final class Router {
         if (rpc ? method.equals(HttpMethod.POST) : method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
             return route;
         }
-        String allowed = root ? ROOT_METHODS : rpc ? RPC_METHODS : READ_METHODS;
+        boolean payments = PAYMENTS.matcher(withoutAuthority(target)).lookingAt();
+        if (payments && method.equals(HttpMethod.POST)) {
+            return route;
+        }
+        String allowed = root || payments ? READ_OR_POST_METHODS : rpc ? RPC_METHODS : READ_METHODS;
         return method.equals(HttpMethod.OPTIONS) ? new Route.Preflight(allowed) : new Route.WrongMethod(allowed);
     }
 
     /** The stream for a client that reconnects. Its last event's id is newer than anything in its URL. */
     public static Route resumed(Route.Stream stream, String lastEventId) {
         try {
-            return new Route.Stream(stream.everyBlock(), field("Last-Event-ID", lastEventId, Parameters::blockName));
+            return new Route.Stream(
+                    stream.everyBlock(), field("Last-Event-ID", lastEventId, Parameters::blockName), stream.accounts());
         } catch (IllegalArgumentException e) {
             return Route.Rejected.badRequest(String.valueOf(e.getMessage()));
         }
@@ -86,7 +103,7 @@ public final class Router {
         return target.startsWith("/") ? target : target.replaceFirst("^(?i)https?://[^/?#]*", "");
     }
 
-    private static Route parse(String target) {
+    private static Route parse(String target, @Nullable Bytes posted) {
         int fragment = target.indexOf('#');
         int end = fragment < 0 ? target.length() : fragment;
         int question = target.indexOf('?', 0, end);
@@ -94,13 +111,13 @@ public final class Router {
         String query = question < 0 ? "" : target.substring(question + 1, end);
         int keyStart = path.startsWith(VERSION) ? path.indexOf('/', VERSION.length()) + 1 : 0;
         if (keyStart == 0) {
-            return parse(path, new RestTarget("", query));
+            return parse(path, new RestTarget("", query, posted));
         }
         int slash = path.indexOf('/', keyStart);
         int keyEnd = slash < 0 ? path.length() : slash;
         return parse(
                 path.substring(0, keyStart) + '*' + path.substring(keyEnd),
-                new RestTarget(path.substring(keyStart, keyEnd), query));
+                new RestTarget(path.substring(keyStart, keyEnd), query, posted));
     }
 
     private static Route parse(String pattern, RestTarget target) {
@@ -110,11 +127,22 @@ public final class Router {
     }
 
     private static Route stream(RestTarget target) {
-        Parameters parameters = target.parametersWithoutAt("blocks", "after");
+        Parameters parameters = target.parametersWithoutAt("blocks", "after", "account");
         String blocks = parameters.get("blocks", Function.identity());
         if (blocks != null && !blocks.equals("all")) {
             throw new IllegalArgumentException("blocks: expected all");
         }
-        return new Route.Stream(blocks != null, parameters.get("after", Parameters::blockName));
+        List<String> given = parameters.all("account");
+        if (given.size() > AccountSet.MOST_WATCHED || (blocks != null && !given.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "account: expected at most " + AccountSet.MOST_WATCHED + ", and none together with blocks");
+        }
+        List<Address> accounts = given.stream()
+                .map(text -> field("account", text, Address::parse))
+                .toList();
+        return new Route.Stream(
+                blocks != null,
+                parameters.get("after", Parameters::blockName),
+                accounts.isEmpty() ? null : AccountSet.of(accounts));
     }
 }

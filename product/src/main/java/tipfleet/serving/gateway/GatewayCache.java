@@ -101,8 +101,8 @@ final class GatewayCache {
 
     private static @Nullable Object keyOf(Call call) {
         if (call.route() instanceof Route.Query<?> query) {
-            // The later parts of a large answer have the same query.
-            return call.position().isEmpty() ? AnswerKey.of(query) : null;
+            // The later parts of a large answer have the same query. A posted one would be a key of up to 200 KB.
+            return call.position().isEmpty() && !call.isPosted() ? AnswerKey.of(query) : null;
         }
         ParsedCall parsed = parsedRpc(call);
         Object key = parsed != null ? parsed.cacheKey() : null;

@@ -258,10 +258,11 @@ final class ClientConnection {
             }
             if (turn == null) {
                 open = null;
-            } else if (open.isEventStream() && dispatcher.isStopping()) {
-                endStream(Refusals.STOPPING);
             } else {
                 open.took(turn);
+                if (open.isEventStream() && dispatcher.isStopping()) {
+                    endStream(Refusals.STOPPING);
+                }
             }
         }
     }
@@ -437,7 +438,9 @@ final class ClientConnection {
         if (!recipient.isWaiting()) {
             return;
         }
-        if (call.route() instanceof Route.Stream stream) {
+        if (call.route() instanceof Route.Stream stream && stream.accounts() != null) {
+            dispatcher.watchers.answer(call, recipient);
+        } else if (call.route() instanceof Route.Stream stream) {
             dispatcher.streams.answer(stream, call, recipient);
         } else {
             TranslatedCall.answer(dispatcher.backend, call, recipient);
@@ -456,6 +459,7 @@ final class ClientConnection {
             return open.position();
         }
         return switch (request.route()) {
+            case Route.Stream stream when stream.accounts() != null -> WatchTurns.firstPosition(stream);
             case Route.Stream stream -> EventStream.firstPosition(stream);
             case Route.Rpc _ -> RpcHandler.IN_PARTS;
             default -> "";
@@ -484,9 +488,13 @@ final class ClientConnection {
         }
     }
 
+    /** Clients discard an event that has no end. Any further line would end it, with only some of its items. */
     private void endStream(Refused refused) {
+        boolean midEvent = open != null && open.isMidEvent();
         open = null;
-        dispatcher.responses.streamEnd(writer, refused);
+        if (!midEvent) {
+            dispatcher.responses.streamEnd(writer, refused);
+        }
     }
 
     private ClientTimeouts.Wait waitingFor() {
@@ -537,7 +545,7 @@ final class ClientConnection {
     /** A result in parts keeps its room between them, so that later requests cannot take it. */
     private void account() {
         long answerBytes = writer.heldBytes() + reservedBytes();
-        if (open == null) {
+        if (open == null || open.isEventStream()) {
             room.shrinkTo(answerBytes);
         }
         int held = requests.heldBytes() + (int) Math.max(0, answerBytes - room.takenBytes());

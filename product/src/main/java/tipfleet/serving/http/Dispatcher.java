@@ -52,6 +52,7 @@ final class Dispatcher {
     final LedgerAfter ledgerAfter;
     final WriteTurns writes;
     final SharedTurns streams;
+    final WatchTurns watchers;
     final SocketBacklog backlog = new SocketBacklog();
     final SendBuffer sendBuffer = new SendBuffer();
 
@@ -79,6 +80,7 @@ final class Dispatcher {
         this.backend = backend;
         this.ledgerAfter = new LedgerAfter(backend, loop);
         this.streams = new SharedTurns(backend, loop);
+        this.watchers = new WatchTurns(backend, loop);
         this.writes = new WriteTurns(loop);
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;

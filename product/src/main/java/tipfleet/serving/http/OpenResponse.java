@@ -36,6 +36,11 @@ final class OpenResponse {
         return !(request.route() instanceof Route.Stream) && request.takesChunks();
     }
 
+    /** Whether the client has only a part of a stream's last event. */
+    boolean isMidEvent() {
+        return WatchTurns.isMidEvent(position);
+    }
+
     String position() {
         return position;
     }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -35,16 +36,46 @@ public final class SharedTurns {
     private static final Set<String> WAITED_TOO_LONG =
             Set.of(Refusals.TOO_SLOW.code(), Refusals.NO_HISTORY.code(), Refusals.NO_REPLICA.code());
 
+    /** How members make one call, and what each gets of its answer. */
+    interface Sharing {
+        /** Asks for all the calls, in the name of one of them. */
+        void ask(Call payer, List<Call> calls, Recipient recipient);
+
+        /** The answer's body is valid only during this call. */
+        Function<Call, Answer> divide(Answer answer);
+    }
+
+    /** For calls that all have the same answer. */
+    private record Alike(Backend backend) implements Sharing {
+        @Override
+        public void ask(Call payer, List<Call> calls, Recipient recipient) {
+            backend.answer(payer, recipient);
+        }
+
+        @Override
+        public Function<Call, Answer> divide(Answer answer) {
+            Answer kept = answer.copy();
+            return _ -> new Answer(kept.status(), kept.body().duplicate());
+        }
+    }
+
     private record Key(Object question, String position) {}
 
     private record Member(Call call, Recipient recipient) {}
 
-    private final Backend backend;
+    private final Sharing sharing;
     private final EventLoop loop;
     private final Map<Key, Group> gathering = new LinkedHashMap<>();
 
+    /** The questions whose members are still being given an answer. */
+    private final List<Object> delivering = new ArrayList<>();
+
     public SharedTurns(Backend backend, EventLoop loop) {
-        this.backend = backend;
+        this(new Alike(backend), loop);
+    }
+
+    SharedTurns(Sharing sharing, EventLoop loop) {
+        this.sharing = sharing;
         this.loop = loop;
     }
 
@@ -54,14 +85,14 @@ public final class SharedTurns {
 
     /** Calls with equal questions and positions must have equal answers. A shared answer's bytes must not be changed. */
     public void answer(Object question, Call call, Recipient recipient) {
-        Key key = new Key(question, call.position());
-        Group group = gathering.computeIfAbsent(key, _ -> new Group());
+        answer(question, call.position(), call, recipient);
+    }
+
+    void answer(Object question, String position, Call call, Recipient recipient) {
+        Group group = gathering.computeIfAbsent(new Key(question, position), Group::new);
         group.members.add(new Member(call, recipient));
         if (group.members.size() == 1) {
-            Loops.offer(loop, () -> {
-                gathering.remove(key);
-                backend.answer(call, group.members.size() == 1 ? recipient : group);
-            });
+            Loops.offer(loop, group::begin);
         }
     }
 
@@ -70,7 +101,27 @@ public final class SharedTurns {
         final List<Member> members = new ArrayList<>();
 
         private final Set<InetAddress> refusedClients = new HashSet<>();
+        private final Key key;
         private int payer;
+
+        Group(Key key) {
+            this.key = key;
+        }
+
+        /** Members that heard the last answer first wait for the rest, or a crowd would fall into as many groups as it took rounds to tell. */
+        void begin() {
+            if (delivering.contains(key.question()) && !loop.isShuttingDown()) {
+                Loops.afterNextPoll(loop, this::begin);
+                return;
+            }
+            gathering.remove(key);
+            Member first = members.getFirst();
+            ask(first, members.size() == 1 && sharing instanceof Alike ? first.recipient() : this);
+        }
+
+        private void ask(Member paying, Recipient recipient) {
+            sharing.ask(paying.call(), members.stream().map(Member::call).toList(), recipient);
+        }
 
         @Override
         public boolean isWaiting() {
@@ -79,7 +130,9 @@ public final class SharedTurns {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            answerFrom(0, tip, answer.copy());
+            Function<Call, Answer> shares = sharing.divide(answer);
+            delivering.add(key.question());
+            answerFrom(0, tip, shares);
         }
 
         /** The call took one client's share, which may be used up. So it is made again in a few others' names, and once more if there are no others. */
@@ -94,9 +147,7 @@ public final class SharedTurns {
                         && refusedClients.contains(members.get(payer).call().client())) {
                     payer++;
                 }
-                Loops.offer(
-                        loop,
-                        () -> backend.answer(members.get(payer % members.size()).call(), this));
+                Loops.offer(loop, () -> ask(members.get(payer % members.size()), this));
             } else {
                 members.forEach(member -> member.recipient().refused(refused));
             }
@@ -111,16 +162,25 @@ public final class SharedTurns {
                                     .anyMatch(member -> !member.call().client().equals(first)));
         }
 
-        private void answerFrom(int first, @Nullable TipName tip, Answer answer) {
-            int end = Math.min(
-                    members.size(),
-                    first + Math.clamp(BYTES_IN_A_ROW / (answer.body().remaining() + 1), 1, WRITES_IN_A_ROW));
-            for (Member member : members.subList(first, end)) {
-                member.recipient()
-                        .answered(tip, new Answer(answer.status(), answer.body().duplicate()));
-            }
-            if (end < members.size() && !loop.isShuttingDown()) {
-                Loops.afterNextPoll(loop, () -> answerFrom(end, tip, answer));
+        private void answerFrom(int first, @Nullable TipName tip, Function<Call, Answer> shares) {
+            int next = first;
+            int most = Math.min(members.size(), first + WRITES_IN_A_ROW);
+            boolean goesOn = false;
+            try {
+                for (long bytes = 0; next < most && bytes < BYTES_IN_A_ROW; next++) {
+                    Member member = members.get(next);
+                    Answer share = shares.apply(member.call());
+                    bytes += share.body().remaining();
+                    member.recipient().answered(tip, share);
+                }
+                goesOn = next < members.size() && !loop.isShuttingDown();
+            } finally {
+                if (goesOn) {
+                    int rest = next;
+                    Loops.afterNextPoll(loop, () -> answerFrom(rest, tip, shares));
+                } else {
+                    delivering.remove(key.question());
+                }
             }
         }
     }

@@ -146,6 +146,13 @@ class OpenApiTest {
                     "/v2/api?module=proxy&action=eth_blockNumber")) {
                 api.check("GET", target, replica.get(target));
             }
+            for (String rest : List.of("8/payments", "99/payments", "x/payments", "8/payments?at=9:" + B9.hash())) {
+                String post = Wire.post("/v1/blocks/" + rest, WatchedLedger.body(List.of(ALICE)));
+                api.check(
+                        "POST",
+                        "/v1/blocks/" + rest,
+                        replica.connect().send(post).read());
+            }
             for (String call : calls) {
                 api.check(
                         "POST",
@@ -193,6 +200,10 @@ class OpenApiTest {
         Wire stream = replica.connect();
         stream.get("/v1/stream");
         api.checkSchema("HeaderAnswer", stream.event().get("data"));
+
+        Wire watcher = replica.connect();
+        watcher.get("/v1/stream?account=" + ALICE);
+        api.checkSchema("WatchedPaymentsAnswer", watcher.event().get("data"));
 
         replica.gate.moveTo(A7, A8, B9);
         replica.server.tipChanged();

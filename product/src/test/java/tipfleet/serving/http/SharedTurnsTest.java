@@ -121,7 +121,7 @@ class SharedTurnsTest implements Backend, Recipient {
     }
 
     private void ask(boolean everyBlock, String position) {
-        var route = new Route.Stream(everyBlock, null);
+        var route = new Route.Stream(everyBlock, null, null);
 
         turns.answer(
                 route,
