@@ -20,9 +20,9 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.IndexPass;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.index.ParsedEvents;
 
 /** Prints what each index costs a block: the processor time to cut it, and its bytes in the archive. See journal/explorer-indexes.md. */
 final class IndexCosts {
@@ -61,7 +61,7 @@ final class IndexCosts {
         double window = millisPerBlock(() -> {
             for (BlockInfo block : segment.finalBlocks()) {
                 writtenBytes +=
-                        read(block, file -> new BlockEvents(file, () -> {})).sizeBytes();
+                        read(block, file -> ParsedEvents.of(file, () -> {})).sizeBytes();
             }
         });
         System.out.printf(

@@ -2,6 +2,7 @@ package tipfleet.protocol.chain;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks that imports have put below the fleet's own first block. They are no part of the settled log, and their entries have
@@ -11,9 +12,15 @@ import java.util.Objects;
  * @param stateFrom as in {@link Finality}, for the starting state at that height
  * @param knownStates their starting states, lowest first. Release 0.7.0 recorded none
  * @param imports those below a running fleet, in the order in which they came. Release 0.7.0 recorded none
+ * @param formatThreeBelow the blocks below this height were imported at {@link FeatureLevel#THREE}, and the others before. It is null if all were before
  */
 public record ImportedPast(
-        long firstHeight, long ownFirstHeight, long stateFrom, List<StartingState> knownStates, List<Import> imports) {
+        long firstHeight,
+        long ownFirstHeight,
+        long stateFrom,
+        List<StartingState> knownStates,
+        List<Import> imports,
+        @Nullable Long formatThreeBelow) {
     /**
      * Tells one import from another of the same heights, which a restore may have undone.
      *
@@ -30,6 +37,15 @@ public record ImportedPast(
         imports = List.copyOf(Objects.requireNonNullElse(imports, List.of()));
     }
 
+    public ImportedPast(
+            long firstHeight,
+            long ownFirstHeight,
+            long stateFrom,
+            List<StartingState> knownStates,
+            List<Import> imports) {
+        this(firstHeight, ownFirstHeight, stateFrom, knownStates, imports, null);
+    }
+
     public ImportedPast(long firstHeight, long ownFirstHeight, long stateFrom) {
         this(firstHeight, ownFirstHeight, stateFrom, List.of(), List.of());
     }
@@ -41,7 +57,16 @@ public record ImportedPast(
     }
 
     public ImportedPast madeBy(List<Import> all) {
-        return new ImportedPast(firstHeight, ownFirstHeight, stateFrom, knownStates, all);
+        return new ImportedPast(firstHeight, ownFirstHeight, stateFrom, knownStates, all, formatThreeBelow);
+    }
+
+    public ImportedPast withFormatThreeBelow(@Nullable Long height) {
+        return new ImportedPast(firstHeight, ownFirstHeight, stateFrom, knownStates, imports, height);
+    }
+
+    /** Whether it has a block at that height whose file is of format 2. Importing that block again must give the same file. */
+    public boolean hasFormatTwoAt(long height) {
+        return height >= (formatThreeBelow == null ? firstHeight : formatThreeBelow) && height < ownFirstHeight;
     }
 
     public long firstSequence() {

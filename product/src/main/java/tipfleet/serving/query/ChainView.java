@@ -1,9 +1,9 @@
 package tipfleet.serving.query;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -278,46 +278,29 @@ public final class ChainView {
                 : TransactionMember.of(stored.transaction().ethereum());
     }
 
-    /** Visits the transactions in those of the block's {@link BlockMember#SLICES}. */
-    public void forEachTransaction(BlockHeader block, int slices, Consumer<StoredTransaction> action) {
-        forEachRange(block, slices, 0, (first, count) -> {
-            transactionsRead += count;
-            requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
+    /** Visits the block's transactions with those indexes. */
+    public void forEachTransaction(BlockHeader block, BitSet indexes, Consumer<StoredTransaction> action) {
+        if (indexes.isEmpty()) {
+            return;
+        }
+        transactionsRead += indexes.cardinality();
+        requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
+        requireBytesLeft();
+        // One at a time: a block can be larger than a worker's share of the heap.
+        forEachTransactionUncounted(block, indexes, transaction -> {
+            bytesRead += transaction.transaction().weightBytes();
             requireBytesLeft();
-            // One at a time: a block can be larger than a worker's share of the heap.
-            snapshot.transactions(block, first, count, transaction -> {
-                bytesRead += transaction.transaction().weightBytes();
-                requireBytesLeft();
-                action.accept(transaction);
-                return true;
-            });
+            action.accept(transaction);
         });
     }
 
     /** For a scan that ends by its own size, and whose client could not ask for less. */
-    public void forEachTransactionUncounted(
-            BlockHeader block, int slices, int firstIndex, Consumer<StoredTransaction> action) {
-        forEachRange(
-                block,
-                slices,
-                firstIndex,
-                (first, count) -> snapshot.transactions(block, first, count, transaction -> {
-                    action.accept(transaction);
-                    return true;
-                }));
-    }
-
-    /** Gives the first index and the count of each run of neighbouring slices, leaving out what is below the lowest. */
-    private static void forEachRange(BlockHeader block, int slices, int lowest, BiConsumer<Integer, Integer> action) {
-        for (int left = slices; left != 0; ) {
-            int from = Integer.numberOfTrailingZeros(left);
-            int to = from + Integer.numberOfTrailingZeros(~(left >>> from));
-            left &= -1 << to;
-            int first = Math.max(lowest, BlockMember.firstIndex(from, block.transactionCount()));
-            int end = BlockMember.firstIndex(to, block.transactionCount());
-            if (first < end) {
-                action.accept(first, end - first);
-            }
+    public void forEachTransactionUncounted(BlockHeader block, BitSet indexes, Consumer<StoredTransaction> action) {
+        if (!indexes.isEmpty()) {
+            snapshot.transactions(block, indexes, transaction -> {
+                action.accept(transaction);
+                return true;
+            });
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
@@ -14,7 +15,7 @@ import tipfleet.storage.store.StoredTransaction;
  */
 public interface EventPattern<T> {
     /** Every transaction that has a match is filed under one of these keys. */
-    List<Bytes> keys();
+    List<EventKey> keys();
 
     /** Gives each match, with its position. */
     void forEachMatch(StoredTransaction stored, ObjIntConsumer<T> action);
@@ -26,7 +27,7 @@ public interface EventPattern<T> {
     String label();
 
     default ReadKey readKey() {
-        return new ReadKey.OfAccount(Address.of(keys().getFirst().array()));
+        return new ReadKey.OfAccount(Address.of(keys().getFirst().digest().array()));
     }
 
     default Cursor.ListName list() {

@@ -16,9 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.Bytes;
-import tipfleet.storage.index.EventKeys;
-import tipfleet.storage.index.Indexes;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.index.Postings;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
@@ -26,7 +24,7 @@ import tipfleet.storage.search.OverlappedReads;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
- * Reads the transactions that {@link Indexes#EVENTS} files under any of some keys, in a range's order. It may also give neighbours of
+ * Reads the transactions that are filed under any of some keys, in a range's order. It may also give neighbours of
  * those, and replicas differ in which, so nothing of an answer may depend on a transaction unless it {@link #isFiled}.
  */
 public final class EventSearch {
@@ -46,24 +44,24 @@ public final class EventSearch {
     private record Span(long height, int first, int count, Postings postings) {}
 
     private final ChainView chain;
-    private final Set<Bytes> keys;
+    private final Set<EventKey> keys;
     private final ScanRange range;
-    private final BiFunction<Bytes, ScanRange, List<RunEntry>> postings;
+    private final BiFunction<EventKey, ScanRange, List<RunEntry>> postings;
     private final ObjLongConsumer<BitSet> narrowing;
     private final List<KeyScan> scans;
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** The range's limit says about how many transactions will be wanted. */
-    public EventSearch(ChainView chain, List<Bytes> keys, ScanRange range) {
-        this(chain, keys, range, (key, rest) -> chain.snapshot().scan(Indexes.EVENTS, key, rest), (_, _) -> {});
+    public EventSearch(ChainView chain, List<EventKey> keys, ScanRange range) {
+        this(chain, keys, range, chain.snapshot()::postings, (_, _) -> {});
     }
 
     /** @param narrowing clears, among the indexes of the transactions at a height, those that need not be read */
     EventSearch(
             ChainView chain,
-            List<Bytes> keys,
+            List<EventKey> keys,
             ScanRange range,
-            BiFunction<Bytes, ScanRange, List<RunEntry>> postings,
+            BiFunction<EventKey, ScanRange, List<RunEntry>> postings,
             ObjLongConsumer<BitSet> narrowing) {
         this.postings = postings;
         this.narrowing = narrowing;
@@ -74,8 +72,8 @@ public final class EventSearch {
     }
 
     public boolean isFiled(StoredTransaction stored) {
-        List<Bytes> own = new ArrayList<>();
-        EventKeys.forEach(stored.transaction(), own::add);
+        List<EventKey> own = new ArrayList<>();
+        EventKey.forEach(stored.transaction(), own::add);
         return own.stream().anyMatch(keys::contains);
     }
 
@@ -169,14 +167,14 @@ public final class EventSearch {
     }
 
     private final class KeyScan {
-        final Bytes key;
+        final EventKey key;
         final Queue<RunEntry> queued = new ArrayDeque<>();
         ScanRange rest = range.ascending()
                 ? ScanRange.up(range.bottom(), range.top(), capped(FIRST_BLOCKS))
                 : ScanRange.down(range.top(), range.bottom(), capped(FIRST_BLOCKS));
         boolean hasMore = !range.isEmpty();
 
-        KeyScan(Bytes key) {
+        KeyScan(EventKey key) {
             this.key = key;
         }
 

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.ethereum.TransferRules;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.NotCoveredException;
@@ -87,7 +87,7 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
 
         EventSearch search = new EventSearch(
                 chain,
-                List.of(EventKeys.transfers(address)),
+                List.of(EventKey.transfers(address)),
                 reached,
                 (_, rest) -> chain.snapshot().derivedMentions(address, rest),
                 (indexes, height) -> {

@@ -1,24 +1,25 @@
 package tipfleet.serving.query;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.storage.blockfile.BlockMember;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.Topics;
 import tipfleet.storage.ethereum.TransactionMember;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
@@ -43,20 +44,19 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
 
     /** A later topic is mostly a party or an id, and so rarer than the first, which names the event. */
     @Override
-    public List<Bytes> keys() {
+    public List<EventKey> keys() {
         List<Address> contracts =
-                addresses.values.keySet().stream().map(Address::parse).toList();
+                addresses.keys().stream().map(key -> Topics.address(key.term())).toList();
         for (int i = topics.size() - 1; i >= 0; i--) {
             int place = i;
-            Set<String> values = topics.get(place).values.keySet();
+            List<EventKey> values = topics.get(place).keys();
             if (!values.isEmpty() && values.size() * contracts.size() <= MOST_KEYS) {
                 return contracts.stream()
-                        .flatMap(contract ->
-                                values.stream().map(topic -> EventKeys.logs(contract, place, Hash.parse(topic))))
+                        .flatMap(contract -> values.stream().map(topic -> EventKey.logs(contract, place, topic.term())))
                         .toList();
             }
         }
-        return contracts.stream().map(EventKeys::logs).toList();
+        return addresses.keys();
     }
 
     @Override
@@ -71,13 +71,23 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
         return "logs";
     }
 
-    /** The slices of the block that may hold a match. */
-    public int slices(BlockMember block) {
-        int slices = addresses.narrow(block.slicesWithLogs(), block);
-        for (AnyOf topic : topics) {
-            slices = topic.narrow(slices, block);
+    /** The indexes of the block's transactions that may have a match. They depend only on the block's file. */
+    public BitSet candidates(BlockHeader block, ChainView chain) {
+        // The event's name is the commonest of the conditions, so it comes last.
+        List<List<EventKey>> conditions = Stream.of(
+                        topics.reversed().stream().limit(Math.max(0, topics.size() - 1)),
+                        Stream.of(addresses),
+                        topics.stream().limit(1))
+                .flatMap(fields -> fields)
+                .filter(field -> !field.isAnything())
+                .map(AnyOf::keys)
+                .toList();
+        BlockMember member = chain.member(block);
+        BitSet found = member.candidates(conditions, block.transactionCount());
+        if (member.isIndexed() && !found.isEmpty() && !conditions.isEmpty()) {
+            found.and(chain.snapshot().transactionsUnder(block, conditions));
         }
-        return slices;
+        return found;
     }
 
     @Override
@@ -107,17 +117,21 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
         return true;
     }
 
-    /** Alternatives for one field of a log: each one's lower-case hex, and its key in a block's filter. */
-    public record AnyOf(Map<String, Long> values) {
+    /** Alternatives for one field of a log: each one's lower-case hex, and its key. */
+    public record AnyOf(Map<String, EventKey> values) {
         public static final AnyOf ANYTHING = new AnyOf(Map.of());
 
         /** The field is {@link BlockMember#ADDRESS}, or a topic's place counted from 1. */
         public static AnyOf of(int field, List<String> texts) {
             int bytesEach = field == BlockMember.ADDRESS ? Address.BYTES : Hash.BYTES;
-            Map<String, Long> values = new LinkedHashMap<>();
+            Map<String, EventKey> values = new LinkedHashMap<>();
             for (String text : texts) {
-                String hex = Hex.format(Hex.parse(text, bytesEach));
-                values.put(hex, BlockMember.key(field, hex));
+                byte[] bytes = Hex.parse(text, bytesEach);
+                values.put(
+                        Hex.format(bytes),
+                        field == BlockMember.ADDRESS
+                                ? EventKey.logs(Address.of(bytes))
+                                : EventKey.logs(null, field - 1, Hash.of(bytes)));
             }
             return new AnyOf(values);
         }
@@ -131,16 +145,8 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
             return text != null && values.containsKey(text.toLowerCase(Locale.ROOT));
         }
 
-        /** Those of the slices that may have one of the alternatives. */
-        int narrow(int slices, BlockMember block) {
-            if (slices == 0 || isAnything()) {
-                return slices;
-            }
-            int found = 0;
-            for (long key : values.values()) {
-                found |= block.slicesWith(key);
-            }
-            return slices & found;
+        List<EventKey> keys() {
+            return List.copyOf(values.values());
         }
     }
 }

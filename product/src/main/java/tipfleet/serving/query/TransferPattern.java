@@ -5,11 +5,10 @@ import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.AssetTransfer;
 import tipfleet.storage.ethereum.TransferKind;
 import tipfleet.storage.ethereum.TransferRules;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.store.StoredTransaction;
 
 /** The transfers that meet each condition which is not null. It has an account, an asset or both. */
@@ -17,14 +16,14 @@ public record TransferPattern(
         @Nullable Address account, @Nullable Address asset, TransferKind.@Nullable Family family)
         implements EventPattern<AssetTransfer> {
     @Override
-    public List<Bytes> keys() {
+    public List<EventKey> keys() {
         if (account == null) {
-            return List.of(EventKeys.transfersOfAsset(Objects.requireNonNull(asset)));
+            return List.of(EventKey.transfersOfAsset(Objects.requireNonNull(asset)));
         }
         if (asset != null) {
-            return List.of(EventKeys.transfers(account, asset));
+            return List.of(EventKey.transfers(account, asset));
         }
-        return List.of(family == null ? EventKeys.transfers(account) : EventKeys.transfers(account, family));
+        return List.of(family == null ? EventKey.transfers(account) : EventKey.transfers(account, family));
     }
 
     @Override

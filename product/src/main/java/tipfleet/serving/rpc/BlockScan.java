@@ -1,5 +1,6 @@
 package tipfleet.serving.rpc;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -31,20 +32,21 @@ final class BlockScan {
         this.resumed = resumed;
     }
 
-    /** Scans those slices of the only block of a call. No transaction gives less than {@code leastBytes}. */
-    void run(BlockHeader block, int slices, int leastBytes, Consumer<StoredTransaction> items) {
+    /** Scans those transactions of the only block of a call, and may change the set. No transaction gives less than {@code leastBytes}. */
+    void run(BlockHeader block, BitSet indexes, int leastBytes, Consumer<StoredTransaction> items) {
         if (!inParts) {
             // Spares the work of writing megabytes that are sure to be taken back.
             results.requireRoom((long) block.transactionCount() * leastBytes);
-            chain.forEachTransaction(block, slices, items);
+            chain.forEachTransaction(block, indexes, items);
             return;
         }
         if (resumed != null) {
             results.json.truncate(0);
+            indexes.clear(0, resumed.firstIndex());
         }
         int start = results.json.length();
         int partBytes = resumed == null ? ResultBuffer.MAX_BYTES : LATER_PART_BYTES;
-        chain.forEachTransactionUncounted(block, slices, resumed == null ? 0 : resumed.firstIndex(), stored -> {
+        chain.forEachTransactionUncounted(block, indexes, stored -> {
             // A part ends only after an item, so the next may begin with a comma.
             if (results.json.length() - start >= partBytes) {
                 throw new ResultPart.Ended(new ResultPart(BlockName.of(block), stored.index()));

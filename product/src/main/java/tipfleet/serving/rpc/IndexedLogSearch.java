@@ -3,12 +3,12 @@ package tipfleet.serving.rpc;
 import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 
 import java.util.List;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.EventSearch;
 import tipfleet.serving.query.LogPattern;
 import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.ReadLimitException;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.store.StoredTransaction;
@@ -53,7 +53,7 @@ final class IndexedLogSearch {
         if (range.bottom() < chain.firstHeight()) {
             throw RpcException.pruned(chain);
         }
-        List<Bytes> keys = pattern.keys();
+        List<EventKey> keys = pattern.keys();
         // A key costs about what a scanned block does. It never counts for more than the scan would.
         chain.countScannedBlocks(Math.min(keys.size() - 1, range.top() - range.bottom()) + 1);
         EventSearch search = new EventSearch(chain, keys, range);

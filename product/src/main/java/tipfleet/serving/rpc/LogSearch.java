@@ -4,6 +4,7 @@ import static tipfleet.serving.rpc.RpcException.Code.INVALID_INPUT;
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -142,15 +143,15 @@ final class LogSearch {
     }
 
     private void search(BlockHeader block, boolean only) {
-        int slices = filter.pattern().slices(chain.member(block));
+        BitSet candidates = filter.pattern().candidates(block, chain);
         Consumer<StoredTransaction> matches = stored -> filter.pattern().forEachMatch(stored, (log, position) -> {
             results.json.separate();
             objects.log(stored, log, position, false);
         });
         if (only) {
-            scan.run(block, slices, 0, matches);
+            scan.run(block, candidates, 0, matches);
         } else {
-            chain.forEachTransaction(block, slices, matches);
+            chain.forEachTransaction(block, candidates, matches);
         }
     }
 }

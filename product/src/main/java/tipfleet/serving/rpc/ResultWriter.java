@@ -9,6 +9,7 @@ import tipfleet.serving.api.JsonOut;
 import tipfleet.serving.query.ChainIdRead;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.FullTransaction;
+import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.ethereum.JsonSpan;
 import tipfleet.storage.ethereum.Quantity;
@@ -107,7 +108,7 @@ final class ResultWriter {
 
     private void list(BlockHeader block, int leastBytes, Consumer<StoredTransaction> item) {
         json.raw("[");
-        scan.run(block, BlockMember.ALL_SLICES, leastBytes, stored -> {
+        scan.run(block, BlockFile.allIndexes(block), leastBytes, stored -> {
             json.separate();
             item.accept(stored);
         });

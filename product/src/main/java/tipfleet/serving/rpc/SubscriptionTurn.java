@@ -157,7 +157,7 @@ final class SubscriptionTurn {
             objects.openHeader(block, chain.member(block));
             json.raw("}}}\n");
         } else {
-            chain.forEachTransactionUncounted(block, filter.pattern().slices(chain.member(block)), 0, stored -> {
+            chain.forEachTransactionUncounted(block, filter.pattern().candidates(block, chain), stored -> {
                 readBytes += stored.transaction().weightBytes();
                 filter.pattern().forEachMatch(stored, (log, position) -> {
                     begin();

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -32,10 +33,16 @@ public final class BlockEncoder {
     private final NavigableMap<Integer, Hash> digests = new TreeMap<>();
     private int nextChunk;
 
-    /** @param binaryBytes about the size of the block as a {@link BinaryBlock}. The indexes add a sixth or so */
-    public BlockEncoder(BlockHeader header, long binaryBytes, Listener listener) {
+    /**
+     * @param binaryBytes about the size of the block as a {@link BinaryBlock}. The indexes add a sixth or so
+     * @param level the fleet's {@link FeatureLevel}, which decides the format
+     */
+    public BlockEncoder(BlockHeader header, long binaryBytes, int level, Listener listener) {
         this.listener = listener;
-        encoder = new Format2Encoder(header, binaryBytes * 3 / 2);
+        long expectedBytes = binaryBytes * 3 / 2;
+        encoder = level >= FeatureLevel.THREE
+                ? new Format3Encoder(header, expectedBytes)
+                : new Format2Encoder(header, expectedBytes);
         nextChunk = ChunkDigests.chunkCount(encoder.transactionsStart());
     }
 

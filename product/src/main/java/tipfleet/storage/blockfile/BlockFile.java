@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
@@ -76,6 +78,13 @@ public final class BlockFile {
         }
     }
 
+    /** The indexes of all of a block's transactions. */
+    public static BitSet allIndexes(BlockHeader block) {
+        BitSet all = new BitSet();
+        all.set(0, block.transactionCount());
+        return all;
+    }
+
     public BlockInfo info() {
         return info;
     }
@@ -90,6 +99,11 @@ public final class BlockFile {
         return layout.version() == 1
                 ? new Format1Index(frames, layout, memory)
                 : new Format2Index(frames, layout, memory);
+    }
+
+    /** Null if the file is of a format before 3. It keeps its directories in buffers from {@code memory}. */
+    public @Nullable BlockEvents loadEvents(IntFunction<ByteBuffer> memory) throws IOException {
+        return layout().version() < 3 ? null : new BlockEvents(frames, info.sizeBytes(), memory);
     }
 
     /** The stored form of the member, for {@link BlockMember}. It is empty if the block has none. */
@@ -134,6 +148,28 @@ public final class BlockFile {
     public <T> void transactions(int firstIndex, int limit, TransactionMapper<T> mapper, Predicate<T> wantsMore)
             throws IOException {
         scan(firstIndex, limit, transaction -> wantsMore.test(map(transaction, mapper)));
+    }
+
+    /**
+     * Visits the transactions with those indexes, in block order, while more are wanted.
+     *
+     * @param longestGap it reads through so many other transactions, rather than start another read
+     */
+    public <T> void transactions(BitSet indexes, int longestGap, TransactionMapper<T> mapper, Predicate<T> wantsMore)
+            throws IOException {
+        boolean[] goesOn = {true};
+        for (int first = indexes.nextSetBit(0), next; first >= 0 && goesOn[0]; first = next) {
+            int end;
+            next = first;
+            do {
+                end = indexes.nextClearBit(next);
+                next = indexes.nextSetBit(end);
+            } while (next >= 0 && next - end <= longestGap);
+            scan(first, end - first, each -> {
+                goesOn[0] = !indexes.get(each.index()) || wantsMore.test(map(each, mapper));
+                return goesOn[0];
+            });
+        }
     }
 
     private <T> T map(EncodedTransaction transaction, TransactionMapper<T> mapper) {

@@ -2,6 +2,7 @@ package tipfleet.storage.blockfile;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.Topics;
 import tipfleet.storage.ethereum.TransactionMember;
 
 /**
@@ -21,8 +23,11 @@ import tipfleet.storage.ethereum.TransactionMember;
  * <p>The filter has each key twice: alone, and with the number of the <i>slice</i>, or sixteenth of the transactions, that
  * it is in. So a search that has one match in a block reads a sixteenth of it.
  *
+ * <p>That is format 2. A block of format 3 has {@link BlockEvents}, so its filter has no slices, and a busy block has none.
+ *
  * <pre>
- * 1 | the filter's size (4) | filter | JSON        or the JSON alone, which then rules nothing out
+ * format 2: 1 | the filter's size (4) | filter | JSON                         or the JSON alone, which rules nothing out
+ * format 3: 2 | the filter's size (4) | filter | slices with logs (2) | JSON  or nothing, if the block has no member
  * </pre>
  */
 public final class BlockMember {
@@ -34,29 +39,51 @@ public final class BlockMember {
     public static final int SLICES = 16;
 
     /** A set of slices has a bit for each. */
-    public static final int ALL_SLICES = (1 << SLICES) - 1;
+    static final int ALL_SLICES = (1 << SLICES) - 1;
 
     private static final byte FILTERED = 1;
+    private static final byte INDEXED = 2;
     private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
     /** The filter is read with every receipt, so it stops growing at 16 KiB. */
-    private static final int MOST_KEYS = 8192;
+    static final int MOST_KEYS = 8192;
 
     /** Stands for "some log", so that a search with no conditions can skip a block too. */
     private static final long ANY_LOG = Murmur.fold(0, -1);
 
     private final JsonSpan json;
     private final @Nullable BloomFilter logs;
+    private final boolean isIndexed;
+    private final int indexedSlices;
 
     /** Takes what {@link BlockFile#ethereum} gave. */
     public BlockMember(Bytes stored) {
         ByteBuffer in = ByteBuffer.wrap(stored.array());
-        int filterBytes = !stored.isEmpty() && in.get() == FILTERED ? in.getInt() : 0;
-        logs = filterBytes == 0 ? null : new BloomFilter(in.limit(PREFIX_BYTES + filterBytes));
-        json = JsonSpan.of(stored.array(), filterBytes == 0 ? 0 : in.limit());
+        int form = stored.isEmpty() ? 0 : in.get(0);
+        isIndexed = form == INDEXED;
+        int filterEnd = isIndexed || form == FILTERED ? PREFIX_BYTES + in.getInt(1) : 0;
+        logs = filterEnd > PREFIX_BYTES ? new BloomFilter(in.slice(PREFIX_BYTES, filterEnd - PREFIX_BYTES)) : null;
+        indexedSlices = isIndexed ? in.getChar(filterEnd) : 0;
+        json = JsonSpan.of(stored.array(), filterEnd + (isIndexed ? Character.BYTES : 0));
     }
 
-    /** The stored form of the block's member. Only a block with logs or a {@code logsBloom} gets a filter. */
+    /** The member in format 3. */
+    static Bytes store(Bytes published, LogSummary logs) {
+        if (published.isEmpty()) {
+            return published;
+        }
+        BloomFilter filter = logs.filter();
+        int filterBytes = filter == null ? 0 : filter.sizeBytes();
+        ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + filterBytes + Character.BYTES + published.length());
+        out.put(INDEXED).putInt(filterBytes);
+        if (filter != null) {
+            filter.write(out);
+        }
+        return Bytes.wrap(
+                out.putChar((char) logs.slices()).put(published.array()).array());
+    }
+
+    /** The member in format 2. Only a block with logs or a {@code logsBloom} gets a filter. */
     public static Bytes store(Block block) {
         Bytes published = block.ethereum();
         Set<Long> keys = published.isEmpty() ? Set.of() : keys(block);
@@ -74,8 +101,8 @@ public final class BlockMember {
         return Bytes.wrap(out.put(published.array()).array());
     }
 
-    /** What the filter holds for a log with that text in that field. Hex of either case gives the same key. */
-    public static long key(int field, String text) {
+    /** What the filter of format 2 holds for a log with that text in that field. Hex of either case gives the same key. */
+    static long key(int field, String text) {
         long key = Murmur.fold(field, text.length());
         for (int from = 0; from < text.length(); from += Long.BYTES) {
             long word = 0;
@@ -101,17 +128,50 @@ public final class BlockMember {
     }
 
     /** The index of a slice's first transaction. The slice after the last gives their count. */
-    public static int firstIndex(int slice, int transactionCount) {
+    static int firstIndex(int slice, int transactionCount) {
         return (int) ((long) slice * transactionCount / SLICES);
     }
 
-    /** Leaves out only slices that have no log. */
-    public int slicesWithLogs() {
-        return slicesWith(ANY_LOG);
+    /** Whether the block has a member, and its file has {@link BlockEvents}. */
+    public boolean isIndexed() {
+        return isIndexed;
     }
 
-    /** Leaves out only slices where no log has that {@link #key}. */
-    public int slicesWith(long key) {
+    /**
+     * Leaves out only transactions that have no log which meets all of the conditions. A condition is some alternatives for one field,
+     * as keys of a contract's logs or of a bare topic.
+     */
+    public BitSet candidates(List<List<EventKey>> conditions, int transactionCount) {
+        int slices = isIndexed ? indexedSlices : slicesWith(ANY_LOG);
+        for (List<EventKey> alternatives : conditions) {
+            int found = 0;
+            for (int i = 0; i < alternatives.size() && (slices & ~found) != 0; i++) {
+                found |= slicesWith(alternatives.get(i));
+            }
+            slices &= found;
+        }
+        BitSet transactions = new BitSet();
+        for (int slice = 0; slice < SLICES; slice++) {
+            if ((slices >>> slice & 1) != 0) {
+                transactions.set(firstIndex(slice, transactionCount), firstIndex(slice + 1, transactionCount));
+            }
+        }
+        return transactions;
+    }
+
+    /** The kind of such a key is its field. */
+    private int slicesWith(EventKey key) {
+        if (isIndexed) {
+            return logs == null || logs.mayContain(LogSummary.key(key.term(), TermRole.of(key.kind())))
+                    ? ALL_SLICES
+                    : 0;
+        }
+        Object value = key.kind() == ADDRESS ? Topics.address(key.term()) : key.term();
+        return slicesWith(key(key.kind(), String.valueOf(value)));
+    }
+
+    /** Leaves out only slices where no log of a block of format 2 has that {@link #key}. */
+    int slicesWith(long key) {
         if (logs == null) {
             return isAbsent() ? 0 : ALL_SLICES;
         }
@@ -122,7 +182,8 @@ public final class BlockMember {
         return slices;
     }
 
-    Bytes published() {
+    /** The JSON alone. */
+    public Bytes published() {
         return Bytes.wrap(Arrays.copyOfRange(json.array(), json.offset(), json.offset() + json.length()));
     }
 

@@ -6,11 +6,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 
-/** A block file in memory. Equal blocks give equal bytes, on any machine. */
+/** A block file in memory. Equal blocks give equal bytes in one format, on any machine. */
 public final class EncodedBlock {
     private final BlockInfo info;
     private final ByteBuffer bytes;
@@ -24,12 +28,36 @@ public final class EncodedBlock {
 
     /** Encodes a block, or throws {@link InvalidBlockException} if it breaks the {@link BlockRules}. */
     public static EncodedBlock of(Block block) {
-        return new BlockEncoder(block.header(), BinaryBlock.size(block), BlockEncoder.Listener.NONE).finish(block);
+        return of(block, FeatureLevel.SUPPORTED);
+    }
+
+    /** The same, in the format of that {@link FeatureLevel}. */
+    public static EncodedBlock of(Block block, int level) {
+        return new BlockEncoder(block.header(), BinaryBlock.size(block), level, BlockEncoder.Listener.NONE)
+                .finish(block);
     }
 
     /** The file that was registered as {@code known}, in whichever format it has, if this one's block has the same content. */
-    public Optional<EncodedBlock> orInFormatOf(BlockInfo known, Block block) {
-        return Optional.of(info.equals(known) ? this : inFormat1(block)).filter(encoded -> encoded.info.equals(known));
+    public Optional<EncodedBlock> orInFormatOf(BlockInfo known) {
+        return inFormatWhere(known::equals);
+    }
+
+    /** This file if it passes the test, or else its block in another format that does. */
+    public Optional<EncodedBlock> inFormatWhere(Predicate<BlockInfo> test) {
+        if (test.test(info)) {
+            return Optional.of(this);
+        }
+        Block block;
+        try {
+            block = new BlockFile(info, (position, into) -> bytes.get((int) position, into)).decode();
+        } catch (IOException e) {
+            throw new IllegalStateException("a file that was just encoded cannot be damaged", e);
+        }
+        return Stream.<Supplier<EncodedBlock>>of(
+                        () -> of(block, FeatureLevel.TWO), () -> of(block), () -> inFormat1(block))
+                .map(Supplier::get)
+                .filter(file -> test.test(file.info))
+                .findFirst();
     }
 
     /** The file that release 0.4.0 made of a block that keeps the {@link BlockRules}. */

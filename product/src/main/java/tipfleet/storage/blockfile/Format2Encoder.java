@@ -8,8 +8,12 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
-/** Writes the format of every new block. {@link Format2Index} describes its indexes. */
-final class Format2Encoder extends Encoder {
+/** Writes format 2, on which format 3 builds. {@link Format2Index} describes its indexes. */
+sealed class Format2Encoder extends Encoder permits Format3Encoder {
+    int version() {
+        return 2;
+    }
+
     Format2Encoder(BlockHeader header, long expectedBytes) {
         super(header, expectedBytes);
     }
@@ -39,7 +43,7 @@ final class Format2Encoder extends Encoder {
         int lists = writeLongLists(mentions);
         int accounts = writeAccountTable(block, mentions, lists);
         return new Layout(
-                2,
+                version(),
                 block.header(),
                 ethereum,
                 accountOrder,

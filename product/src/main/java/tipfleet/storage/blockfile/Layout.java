@@ -8,7 +8,7 @@ import tipfleet.runtime.os.SetupException;
  * The first frame of a block file: its header, and the positions of its parts.
  *
  * <pre>
- * layout | positions | transactions | ethereum | account order | indexes
+ * layout | positions | transactions | ethereum | account order | indexes | events, from format 3
  * </pre>
  *
  * The {@link PositionList} of the transactions comes at a fixed place, and frames and transactions describe themselves,
@@ -24,7 +24,7 @@ record Layout(
     /** "TFBF". */
     private static final int MAGIC = 0x54464246;
 
-    private static final int NEWEST_VERSION = 2;
+    private static final int NEWEST_VERSION = 3;
 
     static Layout read(ByteBuffer in) throws DamagedFileException {
         if (in.getInt() != MAGIC) {

@@ -53,11 +53,9 @@ public record EventLog(
     }
 
     private static byte[] bytes(JsonSpan value) {
-        String text = value.text();
-        try {
-            return text == null ? Bytes.EMPTY.array() : Hex.parse(text);
-        } catch (IllegalArgumentException _) {
-            return Bytes.EMPTY.array();
-        }
+        byte[] bytes = value.isText()
+                ? Hex.tryParse(value.array(), value.offset() + 1, value.offset() + value.length() - 1)
+                : null;
+        return bytes == null ? Bytes.EMPTY.array() : bytes;
     }
 }

@@ -59,9 +59,13 @@ public final class JsonSpan {
         return startsWith('{');
     }
 
+    public boolean isText() {
+        return startsWith('"') && length() > 1;
+    }
+
     /** A string's characters, with any escapes left in; null for another kind of value. */
     public @Nullable String text() {
-        return startsWith('"') && length() > 1 ? new String(bytes, from + 1, length() - 2, UTF_8) : null;
+        return isText() ? new String(bytes, from + 1, length() - 2, UTF_8) : null;
     }
 
     /** Walks an object's members. Any other value has none. */
@@ -127,10 +131,12 @@ public final class JsonSpan {
             if (at + Long.BYTES <= to) {
                 long word = (long) WORD.get(bytes, at);
                 long found = zeroBytes(word ^ ONES * '"') | zeroBytes(word ^ ONES * '\\');
-                at += Long.numberOfTrailingZeros(found) / Byte.SIZE;
                 if (found == 0) {
+                    // The step is a constant, so that the next load need not wait for this one.
+                    at += Long.BYTES;
                     continue;
                 }
+                at += Long.numberOfTrailingZeros(found) / Byte.SIZE;
             }
             if (bytes[at] == '"') {
                 return at;

@@ -119,15 +119,15 @@ public final class TransferRules {
     }
 
     private void addNft(TransferKind kind, EventLog log, int fromTopic, @Nullable Hash id, Amount value) {
-        Address from = party(log.topic(fromTopic));
-        Address to = party(log.topic(fromTopic + 1));
+        Address from = Topics.address(log.topic(fromTopic));
+        Address to = Topics.address(log.topic(fromTopic + 1));
         if (from != null && to != null && id != null) {
             found.add(new AssetTransfer(kind, log.address(), from, to, value, Amount.of(number(id))));
         }
     }
 
     private void addWrapping(EventLog log, boolean wraps) {
-        Address holder = party(log.topic(1));
+        Address holder = Topics.address(log.topic(1));
         List<Hash> words = words(log);
         if (holder == null || words.size() != 1) {
             return;
@@ -164,12 +164,6 @@ public final class TransferRules {
     private static long size(List<Hash> words, long place) {
         BigInteger most = BigInteger.valueOf(Integer.MAX_VALUE);
         return (place < words.size() ? number(words.get((int) place)).min(most) : most).longValue();
-    }
-
-    private static @Nullable Address party(@Nullable Hash topic) {
-        return topic == null || topic.w0() != 0 || topic.w1() >>> Integer.SIZE != 0
-                ? null
-                : Address.read(ByteBuffer.wrap(topic.toBytes()).position(WORD - Address.BYTES));
     }
 
     private static BigInteger number(Hash word) {

@@ -2,47 +2,25 @@ package tipfleet.storage.index;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.storage.ethereum.AssetTransfer;
 
 /** Under each address, the tokens that it has sent or received. A run keeps each at the first height where it has it, and at later ones too if the account has very many. */
 public final class AssetIndex extends Index {
-    /** An account has sent or received a token. */
-    public record Holding(Address account, Address asset) {}
 
     AssetIndex() {
         super("ASSETS", 21, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
     }
 
-    public static void forEach(List<AssetTransfer> transfers, Consumer<Holding> holdings) {
-        for (AssetTransfer transfer : transfers) {
-            if (transfer.asset() != null) {
-                holdings.accept(new Holding(transfer.from(), transfer.asset()));
-                holdings.accept(new Holding(transfer.to(), transfer.asset()));
-            }
-        }
-    }
-
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        Set<Holding> seen = new HashSet<>();
-        block.onTransfers(transfers -> forEach(transfers, holding -> {
-            if (seen.add(holding)) {
-                sink.add(
-                        holding.account().toBytes(),
-                        0,
-                        seen.size(),
-                        holding.asset().toBytes(),
-                        0,
-                        Address.BYTES);
-            }
+        block.onEvents((events, pace) -> events.forEachHolder((account, holdings) -> {
+            byte[] key = account.toBytes();
+            holdings.forEach(
+                    held -> sink.add(key, 0, held.number(), held.asset().toBytes(), 0, Address.BYTES));
+            pace.step();
         }));
     }
 

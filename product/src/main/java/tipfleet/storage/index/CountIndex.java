@@ -34,7 +34,13 @@ public final class CountIndex extends Index {
     public void extract(IndexPass block, EntrySink sink) {
         block.onParty((bytes, keyAt, transaction, _) -> sink.add(bytes, keyAt, transaction.index(), bytes, 0, 0));
         if (allTransfers) {
-            block.onDerivedParty((party, index) -> sink.add(party.toBytes(), 0, index, Bytes.EMPTY.array(), 0, 0));
+            // These come after the published mentions, whatever their indexes. A sum has no order.
+            block.onEvents((events, pace) -> events.forEachDerivedParty((party, indexes) -> {
+                for (int index : indexes) {
+                    sink.add(party.toBytes(), 0, index, Bytes.EMPTY.array(), 0, 0);
+                }
+                pace.step();
+            }));
         }
     }
 

@@ -1,30 +1,29 @@
 package tipfleet.storage.index;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 
-/** Under each of the {@link EventKeys}, the {@link Postings} of each block that has such a log or transfer. */
+/** Under the digest of each {@link EventKey}, the {@link Postings} of each block that has such a log or transfer. */
 final class EventIndex extends Index {
-    EventIndex() {
-        super("EVENTS", 20, Address.BYTES, MergeRule.ALL, Sharding.BY_ADDRESS, DiskRank.OWNERS);
+    private final boolean bareTopics;
+
+    /** It has either the keys of {@linkplain EventKey#isBareTopic bare topics}, or all others. */
+    EventIndex(String name, int id, boolean bareTopics) {
+        super(name, id, Address.BYTES, MergeRule.ALL, Sharding.BY_ADDRESS, DiskRank.OWNERS);
+        this.bareTopics = bareTopics;
     }
 
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        Map<Bytes, List<Integer>> filed = new LinkedHashMap<>();
-        block.onEventKey((key, index) -> {
-            if (sink.wants(key.array())) {
-                filed.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(index);
+        block.onEvents((events, pace) -> events.forEachKey((key, indexes) -> {
+            if (key.isBareTopic() == bareTopics) {
+                byte[] digest = key.digest().array();
+                if (sink.wants(digest)) {
+                    Bytes value = Postings.encode(indexes.get(), events.hasMembers());
+                    sink.add(digest, 0, 0, value.array(), 0, value.length());
+                }
+                pace.step();
             }
-        });
-        block.onEnd(() -> filed.forEach((key, indexes) -> {
-            Bytes value =
-                    Postings.encode(indexes.stream().mapToInt(Integer::intValue).toArray(), block.hasMembers());
-            sink.add(key.array(), 0, 0, value.array(), 0, value.length());
         }));
     }
 

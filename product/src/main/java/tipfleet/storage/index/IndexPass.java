@@ -4,15 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
-import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.storage.blockfile.BlockEvents;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.blockfile.KeyScanner;
-import tipfleet.storage.ethereum.AssetTransfer;
-import tipfleet.storage.ethereum.TransferRules;
 
 /** One pass over a block's file for any number of indexes. It reads only what they have asked for. One thread owns it. */
 public final class IndexPass {
@@ -20,6 +15,12 @@ public final class IndexPass {
     @FunctionalInterface
     public interface Keys {
         void key(byte[] bytes, int keyAt, ScannedTransaction transaction, int count);
+    }
+
+    /** Is shown the block's logs and transfers, and takes a step of that pace for each entry that it goes through. */
+    @FunctionalInterface
+    public interface Events {
+        void show(BlockEvents events, Pace pace) throws IOException;
     }
 
     /** Is called for each transaction and state, and may pause or stop the scan. */
@@ -32,12 +33,8 @@ public final class IndexPass {
     private final List<Keys> hashes = new ArrayList<>();
     private final List<Keys> parties = new ArrayList<>();
     private final List<KeyScanner.States> states = new ArrayList<>();
-    private final List<ObjIntConsumer<Bytes>> eventKeys = new ArrayList<>();
-    private final List<Consumer<List<AssetTransfer>>> transfers = new ArrayList<>();
-    private final List<ObjIntConsumer<Address>> derivedParties = new ArrayList<>();
-    private final List<Runnable> ends = new ArrayList<>();
+    private final List<Events> events = new ArrayList<>();
     private final Pace pace;
-    private boolean hasMembers;
 
     public IndexPass(Pace pace) {
         this.pace = pace;
@@ -58,42 +55,20 @@ public final class IndexPass {
         parties.add(visitor);
     }
 
-    /** Asks for each transaction's {@linkplain TransferRules#derivedParties derived parties}, with its index. */
-    public void onDerivedParty(ObjIntConsumer<Address> visitor) {
-        derivedParties.add(visitor);
-    }
-
     /** Asks for each account that the block changes. */
     public void onState(KeyScanner.States visitor) {
         states.add(visitor);
     }
 
-    /** Asks for each transaction's {@link EventKeys}, with its index. */
-    public void onEventKey(ObjIntConsumer<Bytes> visitor) {
-        eventKeys.add(visitor);
-    }
-
-    /** Asks for each transaction's transfers. */
-    public void onTransfers(Consumer<List<AssetTransfer>> visitor) {
-        transfers.add(visitor);
-    }
-
-    /** For those who have asked for events: whether the block that is being shown has an {@code ethereum} member. */
-    public boolean hasMembers() {
-        return hasMembers;
-    }
-
-    /** Asks to hear when the whole block has been shown. */
-    public void onEnd(Runnable visitor) {
-        ends.add(visitor);
+    /** Asks for the block's logs and transfers, which come after all else. */
+    public void onEvents(Events visitor) {
+        events.add(visitor);
     }
 
     /** Shows the file to those who have asked since the last pass. */
     public void run(BlockFile file) throws IOException {
         try {
-            boolean wantsMembers = wantsEvents() || !derivedParties.isEmpty();
-            if (!hashes.isEmpty() || !parties.isEmpty() || wantsMembers) {
-                hasMembers = wantsMembers && !new BlockMember(file.ethereum()).isAbsent();
+            if (!hashes.isEmpty() || !parties.isEmpty()) {
                 scanner.scanTransactions(file, new Transactions());
             }
             for (KeyScanner.States visitor : states) {
@@ -102,30 +77,17 @@ public final class IndexPass {
                     pace.step();
                 });
             }
-            ends.forEach(Runnable::run);
+            if (!events.isEmpty()) {
+                BlockEvents all = ParsedEvents.of(file, pace);
+                for (Events visitor : events) {
+                    visitor.show(all, pace);
+                }
+            }
         } finally {
-            eventKeys.clear();
-            transfers.clear();
-            derivedParties.clear();
-            ends.clear();
+            events.clear();
             hashes.clear();
             parties.clear();
             states.clear();
-        }
-    }
-
-    private boolean wantsEvents() {
-        return !eventKeys.isEmpty() || !transfers.isEmpty();
-    }
-
-    /** Parses its logs once for all visitors. */
-    private void showEvents(Transaction transaction, int index) {
-        List<AssetTransfer> all = eventKeys.isEmpty()
-                ? TransferRules.of(transaction)
-                : EventKeys.forEach(transaction, key -> eventKeys.forEach(visitor -> visitor.accept(key, index)));
-        transfers.forEach(visitor -> visitor.accept(all));
-        for (ObjIntConsumer<Address> visitor : derivedParties) {
-            TransferRules.derivedParties(transaction, all).forEach(party -> visitor.accept(party, index));
         }
     }
 
@@ -141,9 +103,7 @@ public final class IndexPass {
             present.length = length;
             present.index = index;
             present.position = position;
-            if (hasMembers || (present.hasTransfers() && wantsEvents())) {
-                showEvents(hasMembers ? present.decode() : present.decode().withoutEthereum(), index);
-            }
+
             pace.step();
         }
 

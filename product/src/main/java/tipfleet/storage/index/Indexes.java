@@ -13,7 +13,7 @@ public record Indexes(List<Index> all) {
     public static final Index HISTORY = new HistoryIndex();
     public static final Index STATES = new StateIndex("STATES", 4, MergeRule.ALL, DiskRank.SPARE);
 
-    public static final Index EVENTS = new EventIndex();
+    public static final Index EVENTS = new EventIndex("EVENTS", 20, false);
     public static final Index ASSETS = new AssetIndex();
     public static final Index TOTALS = new CountIndex("TOTALS", 23, true);
 

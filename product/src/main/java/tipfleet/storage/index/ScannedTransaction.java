@@ -34,10 +34,6 @@ public final class ScannedTransaction {
         out.put(bytes, start, length);
     }
 
-    boolean hasTransfers() {
-        return Fields.hasTransfers(bytes, start);
-    }
-
     public Transaction decode() {
         return Fields.getTransaction(ByteBuffer.wrap(bytes, start, length));
     }

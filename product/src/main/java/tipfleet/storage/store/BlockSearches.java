@@ -5,13 +5,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.index.Index;
-import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.BlockEntries;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
@@ -24,7 +21,6 @@ final class BlockSearches {
     private record Source(Index kind, BlockInfo block) {}
 
     private final BlockFiles files;
-    private final WindowEvents events;
 
     /** Making one reads a whole block, so it is left to the first query that needs it. That query is costly unless the block is small. */
     private final Cache<Source, BlockEntries> extracted = Caffeine.newBuilder()
@@ -33,24 +29,16 @@ final class BlockSearches {
             .weigher((Source _, BlockEntries entries) -> entries.sizeBytes() + BYTES_BESIDE_ENTRIES)
             .build();
 
-    BlockSearches(BlockFiles files, WindowEvents events) {
-        this.events = events;
+    BlockSearches(BlockFiles files) {
         this.files = files;
     }
 
     List<RunEntry> find(Index kind, BlockInfo block, Bytes key, ScanRange range) {
-        if (kind.equals(Indexes.EVENTS)) {
-            Bytes postings = events.of(block).find(key);
-            ReadMeter.charge(postings == null ? 0 : postings.length());
-            return entries(block, Stream.ofNullable(postings).toList(), range);
-        }
-        if (kind.equals(Indexes.ASSETS)) {
-            return entries(block, events.of(block).assetsOf(Address.of(key.array())), range);
-        }
         return extracted(new Source(kind, block)).find(key, range);
     }
 
-    private static List<RunEntry> entries(BlockInfo block, List<Bytes> values, ScanRange range) {
+    /** The values as a block's entries, numbered from 0, as far as the range has them. */
+    static List<RunEntry> entries(BlockInfo block, List<Bytes> values, ScanRange range) {
         ReadMeter.charge((1L + Math.min(values.size(), range.limit())) * ReadMeter.ENTRY_BYTES);
         List<RunEntry> found = new ArrayList<>();
         for (int i = 0; i < values.size() && found.size() < range.limit(); i++) {

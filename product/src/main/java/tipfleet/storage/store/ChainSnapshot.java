@@ -3,6 +3,8 @@ package tipfleet.storage.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -16,16 +18,14 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.ChainFilters;
 import tipfleet.storage.blockfile.EncodedTransaction;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.index.CountIndex;
-import tipfleet.storage.index.DerivedParties;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ReferenceCount;
@@ -41,6 +41,12 @@ import tipfleet.storage.search.QueryReads;
  * pinned. When blocks that were final at the pin are sealed, reads skip them, and their files may be evicted.
  */
 final class ChainSnapshot implements Snapshot {
+    /** Reading through so many unwanted transactions costs less than another read of this disk. */
+    private static final int LONGEST_LOCAL_GAP = 4;
+
+    /** Each range of a block in the archive takes rounds of its own. */
+    private static final int MOST_ARCHIVE_RANGES = 16;
+
     /** Says that a suspended query has searched the window for a hash or an account in vain. Its later runs go straight to the runs. */
     private record NotInWindow(Object key, long height) {}
 
@@ -165,6 +171,36 @@ final class ChainSnapshot implements Snapshot {
         } catch (IOException e) {
             throw files.failed(file.info(), e);
         }
+    }
+
+    @Override
+    public void transactions(BlockHeader block, BitSet indexes, Predicate<StoredTransaction> wantsMore) {
+        BlockFile file = reader(block);
+        int longestGap =
+                files.isLocal(file.info()) ? LONGEST_LOCAL_GAP : block.transactionCount() / MOST_ARCHIVE_RANGES;
+        try {
+            file.transactions(indexes, longestGap, StoredTransaction::new, wantsMore);
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    @Override
+    public BitSet transactionsUnder(BlockHeader block, List<List<EventKey>> conditions) {
+        return eventReads().under(reader(block), held(block), conditions);
+    }
+
+    @Override
+    public BitSet transactionsNaming(BlockHeader block, Collection<Address> accounts) {
+        return eventReads().naming(reader(block), held(block), accounts);
+    }
+
+    /** Null unless it is one of this snapshot's own blocks. */
+    private @Nullable IndexedBlock held(BlockHeader block) {
+        int place = firstAtOrBelow(block.height());
+        return place < depth(sealedTop()) && newestFirst[place].info().hash().equals(block.hash())
+                ? newestFirst[place]
+                : null;
     }
 
     @Override
@@ -307,7 +343,9 @@ final class ChainSnapshot implements Snapshot {
                 key,
                 range.within(bottom(), header.height()),
                 sealedTop(),
-                scans.inFiles(index, key, this::onChain),
+                index.equals(Indexes.ASSETS)
+                        ? (height, rest) -> eventReads().assets(unsealed(height), Address.of(key.array()), rest)
+                        : scans.inFiles(index, key, this::onChain),
                 wantsMore);
     }
 
@@ -317,21 +355,39 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
+    public List<RunEntry> postings(EventKey key, ScanRange range) {
+        return postings(
+                key,
+                range,
+                (height, rest) ->
+                        eventReads().postings(unsealed(height), rest, events -> events.transactions(List.of(key))));
+    }
+
+    @Override
     public List<RunEntry> derivedMentions(Address address, ScanRange range) {
-        long sealedTop = sealedTop();
+        return postings(
+                EventKey.transfers(address),
+                range,
+                (height, rest) -> unsealed(height).hasMember()
+                        ? eventReads().postings(unsealed(height), rest, events -> events.derivedMentions(address))
+                        : List.of());
+    }
+
+    private List<RunEntry> postings(EventKey key, ScanRange range, IndexScans.Blocks recent) {
         List<RunEntry> found = new ArrayList<>();
-        Bytes key = EventKeys.transfers(address);
-        IndexScans.Blocks recent = (height, rest) -> {
-            IndexedBlock block = newestFirst[firstAtOrBelow(height)];
-            Bytes postings = block.hasMember() && rest.contains(height, 0)
-                    ? derivedParties(block).find(key)
-                    : null;
-            ReadMeter.charge(postings == null ? 0 : postings.length());
-            return postings == null ? List.of() : List.of(new RunEntry(height, 0, postings));
-        };
         sealed.scans()
-                .scan(Indexes.EVENTS, key, range.within(bottom(), header.height()), sealedTop, recent, found::add);
+                .scan(
+                        Indexes.EVENTS,
+                        key.digest(),
+                        range.within(bottom(), header.height()),
+                        sealedTop(),
+                        recent,
+                        found::add);
         return found;
+    }
+
+    private IndexedBlock unsealed(long height) {
+        return newestFirst[firstAtOrBelow(height)];
     }
 
     @Override
@@ -371,20 +427,16 @@ final class ChainSnapshot implements Snapshot {
     }
 
     private long derivedCount(Address address, int first, int end) {
-        Bytes key = EventKeys.transfers(address);
-        long count = 0;
-        for (IndexedBlock block : Arrays.copyOfRange(newestFirst, first, end)) {
-            try {
-                count += block.hasMember() ? derivedParties(block).count(address, key, block.file()) : 0;
-            } catch (IOException e) {
-                throw files.failed(block.info(), e);
-            }
-        }
-        return count;
+        return Arrays.stream(newestFirst, first, end)
+                .filter(IndexedBlock::hasMember)
+                .mapToLong(block -> eventReads()
+                        .read(block, events -> events.derivedMentions(address))
+                        .cardinality())
+                .sum();
     }
 
-    private DerivedParties derivedParties(IndexedBlock block) {
-        return sealed.scans().events().derivedParties(block.info());
+    private EventReads eventReads() {
+        return sealed.scans().eventReads();
     }
 
     @Override

@@ -2,10 +2,11 @@ package tipfleet.storage.store;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.run.ReferenceCount;
 
 /**
@@ -31,13 +32,25 @@ final class IndexArenas implements AutoCloseable {
     IndexedBlock load(BlockFile file) throws IOException {
         boolean hasMember = !file.ethereum().isEmpty();
         if (!offHeap) {
-            return new IndexedBlock(file, file.loadIndex(), hasMember, new ReferenceCount(), () -> {});
+            return new IndexedBlock(
+                    file,
+                    file.loadIndex(),
+                    hasMember,
+                    file.loadEvents(ByteBuffer::allocate),
+                    new ReferenceCount(),
+                    () -> {});
         }
         freeUnused();
         Arena arena = Arena.ofShared();
         try {
-            BlockIndex index = file.loadIndex(bytes -> arena.allocate(bytes).asByteBuffer());
-            return new IndexedBlock(file, index, hasMember, new ReferenceCount(), () -> retire(arena));
+            IntFunction<ByteBuffer> memory = bytes -> arena.allocate(bytes).asByteBuffer();
+            return new IndexedBlock(
+                    file,
+                    file.loadIndex(memory),
+                    hasMember,
+                    file.loadEvents(memory),
+                    new ReferenceCount(),
+                    () -> retire(arena));
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;

@@ -40,6 +40,7 @@ final class IndexScans {
     private final SealedHistory sealed;
     private final BlockSearches blocks;
     private final WindowEvents events;
+    private final EventReads eventReads;
 
     /** A catalog has thousands of runs, and changes about once a minute. Keys compare by identity. */
     private final LoadingCache<Catalog, Map<Index, List<Gap>>> gaps =
@@ -48,7 +49,8 @@ final class IndexScans {
     IndexScans(SealedHistory sealed, BlockFiles files) {
         this.sealed = sealed;
         events = new WindowEvents(files);
-        blocks = new BlockSearches(files, events);
+        eventReads = new EventReads(files, events);
+        blocks = new BlockSearches(files);
     }
 
     Blocks inFiles(Index kind, Bytes key, LongFunction<BlockInfo> blockAt) {
@@ -57,6 +59,10 @@ final class IndexScans {
 
     WindowEvents events() {
         return events;
+    }
+
+    EventReads eventReads() {
+        return eventReads;
     }
 
     /** The first of the index's gaps that a scan of the range would come to. */

@@ -1,6 +1,8 @@
 package tipfleet.storage.store;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.blockfile.BlockEvents;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.run.ReferenceCount;
@@ -10,8 +12,15 @@ import tipfleet.storage.run.ReferenceCount;
  * that: see {@link IndexArenas}.
  *
  * @param hasMember whether it has an {@code ethereum} member, without which it has only published transfers
+ * @param events null if its file is of a format before 3
  */
-record IndexedBlock(BlockFile file, BlockIndex index, boolean hasMember, ReferenceCount references, Runnable onUnused)
+record IndexedBlock(
+        BlockFile file,
+        BlockIndex index,
+        boolean hasMember,
+        @Nullable BlockEvents events,
+        ReferenceCount references,
+        Runnable onUnused)
         implements AutoCloseable {
     BlockInfo info() {
         return file.info();

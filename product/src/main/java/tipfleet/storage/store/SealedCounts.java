@@ -10,9 +10,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.TransferRules;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.Postings;
 import tipfleet.storage.run.RunEntry;
@@ -79,39 +78,25 @@ final class SealedCounts {
     }
 
     private int derived(Question question, ScanRange range) {
-        List<RunEntry> found =
-                sealed.search(Indexes.EVENTS, EventKeys.transfers(question.account()), range.withLimit(1));
+        List<RunEntry> found = sealed.search(
+                Indexes.EVENTS, EventKey.transfers(question.account()).digest(), range.withLimit(1));
         Postings postings =
                 found.isEmpty() ? null : Postings.decode(found.getFirst().value());
         if (postings == null || !postings.hasMembers()) {
             return 0;
         }
-        BitSet filed = postings.transactions();
+
         BitSet derived = new BitSet();
         try {
-            BlockFile file = files.reader(question.block());
-            for (int first = filed.nextSetBit(0), last; first >= 0; first = filed.nextSetBit(last + 1)) {
-                last = lastNear(filed, first);
-                file.transactions(first, last + 1 - first, StoredTransaction::new, stored -> {
-                    derived.set(
-                            stored.index(),
-                            filed.get(stored.index())
-                                    && TransferRules.isDerivedParty(question.account(), stored.transaction()));
-                    return true;
-                });
-            }
+            files.reader(question.block())
+                    .transactions(postings.transactions(), LONGEST_GAP, StoredTransaction::new, stored -> {
+                        derived.set(
+                                stored.index(), TransferRules.isDerivedParty(question.account(), stored.transaction()));
+                        return true;
+                    });
         } catch (IOException e) {
             throw files.failed(question.block(), e);
         }
         return derived.cardinality();
-    }
-
-    /** The last index that is reached from the first without a long gap. */
-    private static int lastNear(BitSet indexes, int first) {
-        int last = first;
-        for (int next = first; next >= 0 && next - last <= LONGEST_GAP; next = indexes.nextSetBit(next + 1)) {
-            last = next;
-        }
-        return last;
     }
 }

@@ -1,6 +1,8 @@
 package tipfleet.storage.store;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -11,8 +13,9 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.blockfile.Prefetcher;
-import tipfleet.storage.index.EventKeys;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.RunEntry;
@@ -70,6 +73,28 @@ public interface Snapshot extends AutoCloseable {
         return page;
     }
 
+    /** The same for the transactions with those indexes. */
+    default void transactions(BlockHeader block, BitSet indexes, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = indexes.stream()
+                .allMatch(index -> wantsMore.test(transactions(block, index, 1).getFirst()));
+    }
+
+    /**
+     * The indexes of a block's transactions that meet all conditions, where one is met by being filed under any of its keys. It may
+     * leave later conditions unchecked once few are left. The block's member must be {@linkplain BlockMember#isIndexed indexed}.
+     */
+    default BitSet transactionsUnder(BlockHeader block, List<List<EventKey>> conditions) {
+        return BlockFile.allIndexes(block);
+    }
+
+    /**
+     * The indexes of a block's transactions that have one of the accounts as sender, recipient or party to any transfer. For an
+     * old block it may give others too, and replicas differ in which.
+     */
+    default BitSet transactionsNaming(BlockHeader block, Collection<Address> accounts) {
+        return BlockFile.allIndexes(block);
+    }
+
     default @Nullable StoredTransaction transaction(Hash hash) {
         return transaction(hash, header().height());
     }
@@ -122,9 +147,14 @@ public interface Snapshot extends AutoCloseable {
         return true;
     }
 
+    /** A {@link #scan} for the key's postings. */
+    default List<RunEntry> postings(EventKey key, ScanRange range) {
+        return scan(Indexes.EVENTS, key.digest(), range);
+    }
+
     /** A {@link #scan} of the account's transfers, which may leave out the transactions whose published fields name it. */
     default List<RunEntry> derivedMentions(Address address, ScanRange range) {
-        return scan(Indexes.EVENTS, EventKeys.transfers(address), range);
+        return postings(EventKey.transfers(address), range);
     }
 
     default long historyLength(Address address, int level) {

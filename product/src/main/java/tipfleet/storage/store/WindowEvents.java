@@ -1,12 +1,10 @@
 package tipfleet.storage.store;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,14 +16,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Parallel;
+import tipfleet.storage.blockfile.BlockEvents;
 import tipfleet.storage.duty.TaskStep;
-import tipfleet.storage.index.BlockEvents;
-import tipfleet.storage.index.DerivedParties;
+import tipfleet.storage.index.ParsedEvents;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.QueryReads;
 
 /**
- * The {@link BlockEvents} of the window's blocks. A search for a rare key needs them all, so a background task reads each block as it
+ * The {@link BlockEvents} of those of the window's blocks whose files lack them, as during an upgrade. A search for a rare key needs them all, so a background task reads each block as it
  * arrives, and a query reads only one that the task has not come to. Any thread may use it, and one calls {@link #step}.
  */
 final class WindowEvents {
@@ -47,13 +45,6 @@ final class WindowEvents {
             .weigher((BlockInfo _, BlockEvents events) -> events.sizeBytes())
             .buildAsync();
 
-    /** Every history needs these, and they are a small part of the events. So they stay when a busy window's events do not all fit. */
-    private final Cache<BlockInfo, DerivedParties> derivedParties = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_BYTES / 2)
-            .weigher((BlockInfo _, DerivedParties parties) -> parties.sizeBytes())
-            .build();
-
     WindowEvents(BlockFiles files) {
         this.files = files;
     }
@@ -62,7 +53,11 @@ final class WindowEvents {
      * The query waits for events that are still to be read. Every query wants a new tip at once, so they share one reading of it, which is charged to none.
      * They do not wait for the task, whose priority is low.
      */
-    BlockEvents of(BlockInfo block) {
+    BlockEvents of(IndexedBlock block) {
+        return block.events() != null ? block.events() : parsed(block.info());
+    }
+
+    private BlockEvents parsed(BlockInfo block) {
         CompletableFuture<BlockEvents> known = read.getIfPresent(block);
         if (known != null && known.state() == Future.State.SUCCESS) {
             return known.resultNow();
@@ -76,27 +71,20 @@ final class WindowEvents {
         }
     }
 
-    /** It waits as {@link #of} does. */
-    DerivedParties derivedParties(BlockInfo block) {
-        return Objects.requireNonNullElseGet(
-                derivedParties.getIfPresent(block), () -> of(block).derivedParties());
-    }
-
     @SuppressWarnings("ThreadPriorityCheck") // Virtual threads have no time slices.
     private BlockEvents read(BlockInfo block) throws IOException {
         AtomicInteger steps = new AtomicInteger();
         try {
-            BlockEvents events = files.read(
+            return files.read(
                     block,
-                    file -> new BlockEvents(file, () -> {
+                    file -> ParsedEvents.of(file, () -> {
                         // On one core, a virtual thread would otherwise keep all others waiting.
                         if (steps.incrementAndGet() % TRANSACTIONS_PER_TURN == 0
                                 && Thread.currentThread().isVirtual()) {
                             Thread.yield();
                         }
                     }));
-            derivedParties.put(block, events.derivedParties());
-            return events;
+
         } catch (IOException e) {
             files.noteFailure(block, e);
             throw e;
@@ -123,16 +111,22 @@ final class WindowEvents {
 
     private Stream<BlockInfo> unread(Set<IndexedBlock> window) {
         return window.stream()
-                .filter(block -> block.hasMember() && !tried.contains(block.info()) && files.isLocal(block.info()))
+                .filter(block -> block.hasMember()
+                        && block.events() == null
+                        && !tried.contains(block.info())
+                        && files.isLocal(block.info()))
                 .map(IndexedBlock::info);
     }
 
     /** Forgets the blocks that have left the window, and reads its newest that is still unread. */
     TaskStep step(Set<IndexedBlock> window) throws IOException {
-        Set<BlockInfo> blocks = window.stream().map(IndexedBlock::info).collect(Collectors.toSet());
+        Set<BlockInfo> blocks = window.stream()
+                .filter(block -> block.events() == null)
+                .map(IndexedBlock::info)
+                .collect(Collectors.toSet());
         tried.retainAll(blocks);
         read.asMap().keySet().retainAll(blocks);
-        derivedParties.asMap().keySet().retainAll(blocks);
+
         BlockInfo next = blocks.stream()
                 .filter(block -> !tried.contains(block) && files.isLocal(block))
                 .max(Comparator.comparingLong(BlockInfo::height))

@@ -9,7 +9,6 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.ethereum.TransferRules;
-import tipfleet.storage.index.AssetIndex;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.Postings;
@@ -48,8 +47,9 @@ public final class PlainScans {
                     * ReadMeter.ENTRY_BYTES);
             List<RunEntry> assets = new ArrayList<>();
             block.transactions()
-                    .forEach(transaction -> AssetIndex.forEach(TransferRules.of(transaction), holding -> {
-                        if (holding.account().equals(Address.of(key.array()))) {
+                    .forEach(transaction -> TransferRules.of(transaction).forEach(holding -> {
+                        if (holding.asset() != null
+                                && List.of(holding.from(), holding.to()).contains(Address.of(key.array()))) {
                             assets.add(new RunEntry(
                                     block.height(),
                                     assets.size(),

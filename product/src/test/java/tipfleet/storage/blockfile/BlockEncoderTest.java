@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 
@@ -19,22 +20,23 @@ class BlockEncoderTest {
         EncodedBlock whole = EncodedBlock.of(block);
         ChunkDigests expected = ChunkDigests.of(whole.bytes());
         Set<Integer> given = new HashSet<>();
-        BlockEncoder encoder = new BlockEncoder(block.header(), expectedBytes, new BlockEncoder.Listener() {
-            @Override
-            public void transaction(Hash hash, int position, ByteBuffer fields) {
-                assertThat(given).doesNotContain(position / CHUNK_BYTES);
-                assertThat(fields).isEqualTo(whole.bytes().slice(position, fields.remaining()));
-                assertThat(Fields.getTransaction(fields).hash()).isEqualTo(hash);
-                assertThat(fields.remaining()).isZero();
-            }
+        BlockEncoder encoder =
+                new BlockEncoder(block.header(), expectedBytes, FeatureLevel.SUPPORTED, new BlockEncoder.Listener() {
+                    @Override
+                    public void transaction(Hash hash, int position, ByteBuffer fields) {
+                        assertThat(given).doesNotContain(position / CHUNK_BYTES);
+                        assertThat(fields).isEqualTo(whole.bytes().slice(position, fields.remaining()));
+                        assertThat(Fields.getTransaction(fields).hash()).isEqualTo(hash);
+                        assertThat(fields.remaining()).isZero();
+                    }
 
-            @Override
-            public void chunk(int index, Hash digest, ByteBuffer bytes) {
-                assertThat(given.add(index)).isTrue();
-                assertThat(expected.matches(index, bytes)).isTrue();
-                assertThat(expected.lists(index, digest)).isTrue();
-            }
-        });
+                    @Override
+                    public void chunk(int index, Hash digest, ByteBuffer bytes) {
+                        assertThat(given.add(index)).isTrue();
+                        assertThat(expected.matches(index, bytes)).isTrue();
+                        assertThat(expected.lists(index, digest)).isTrue();
+                    }
+                });
 
         block.transactions().forEach(encoder::add);
         assertThat(given).hasSizeGreaterThanOrEqualTo(expected.count() / 2);

@@ -20,6 +20,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -59,7 +60,7 @@ class BlockFileTest {
     void theBytesOfVersionTwoNeverChange() {
         Block block = new RandomBlocks(1, 100, 200).withTransfers().block(5, PARENT, 150);
 
-        assertThat(EncodedBlock.of(block).info().digest())
+        assertThat(EncodedBlock.of(block, FeatureLevel.TWO).info().digest())
                 .hasToString("0x64ec98d428d3ef89448379117b04c9e10e877ff3f0cf5687625e4ed49d58455d");
     }
 
@@ -89,11 +90,15 @@ class BlockFileTest {
         Block block = new RandomBlocks(1, 100, 200).withTransfers().block(5, PARENT, 150);
         Block changed = new Block(5, block.hash(), PARENT, block.time(), block.transactions(), List.of(), Bytes.EMPTY);
 
-        for (EncodedBlock known : List.of(EncodedBlock.of(block), EncodedBlock.inFormat1(block))) {
-            assertThat(EncodedBlock.of(block).orInFormatOf(known.info(), block).map(EncodedBlock::bytes))
+        for (EncodedBlock known : List.of(
+                EncodedBlock.of(block), EncodedBlock.of(block, FeatureLevel.TWO), EncodedBlock.inFormat1(block))) {
+            assertThat(EncodedBlock.of(block, FeatureLevel.TWO)
+                            .orInFormatOf(known.info())
+                            .map(EncodedBlock::bytes))
                     .contains(known.bytes());
-            assertThat(EncodedBlock.of(changed).orInFormatOf(known.info(), changed))
-                    .isEmpty();
+            assertThat(EncodedBlock.of(block).orInFormatOf(known.info()).map(EncodedBlock::bytes))
+                    .contains(known.bytes());
+            assertThat(EncodedBlock.of(changed).orInFormatOf(known.info())).isEmpty();
         }
     }
 
@@ -247,13 +252,13 @@ class BlockFileTest {
         ByteBuffer later = ByteBuffer.allocate(Layout.FRAME_BYTES);
         FrameWriter frames = new FrameWriter(later, encoded.info().hash());
         frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - FrameReader.OVERHEAD));
-        later.putInt(2 * Integer.BYTES, 3);
+        later.putInt(2 * Integer.BYTES, 4);
         frames.end();
         Path file = Files.write(folder.resolve("later"), later.array());
 
         assertThatThrownBy(() -> BlockFile.header(file, encoded.info().hash()))
                 .isInstanceOf(SetupException.class)
-                .hasMessageContaining("format 3");
+                .hasMessageContaining("format 4");
     }
 
     @Test
@@ -292,6 +297,9 @@ class BlockFileTest {
         file.decode();
         BlockIndex index = file.loadIndex();
         index.visitHistory(Key.of(new Address(0, 0, 0)), BlockIndex.END, _ -> true);
+        BlockEvents events = file.loadEvents(ByteBuffer::allocate);
+        events.forEachKey((_, _) -> {});
+        events.forEachDerivedParty((_, _) -> {});
     }
 
     private static Block roundTrip(Block block, Path file) throws IOException {

@@ -22,12 +22,8 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.index.BlockEvents;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.search.QueryReads;
-import tipfleet.testing.KnownIssue;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
 class CountsTest {
@@ -116,11 +112,12 @@ class CountsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aRestartedReplicaReadsItsLogsBeforeItServesIfAnotherServesMeanwhile(boolean another) throws IOException {
+    void aRestartedReplicaParsesTheLogsOfOldFilesBeforeItServesIfAnotherServesMeanwhile(boolean another)
+            throws IOException {
         if (another) {
             fleet.start("replica-1");
         }
-        restartWithLogs();
+        restartWithLogs(true);
 
         assertThat(fleet.stores.get("replica-0").inventory().warming()).isEqualTo(another);
         fleet.round();
@@ -128,18 +125,9 @@ class CountsTest {
     }
 
     @Test
-    void whatEveryHistoryNeedsOfABusyBlockIsASmallPartOfItsEvents() throws IOException {
-        EncodedBlock block = EncodedBlock.of(new TokenLedger().next(2_000));
-        BlockEvents events = new BlockEvents(
-                new BlockFile(block.info(), (position, into) -> block.bytes().get((int) position, into)), () -> {});
-
-        assertThat(events.derivedParties().sizeBytes()).isPositive().isLessThan(events.sizeBytes() / 8);
-    }
-
-    @Test
-    void aBurstThatOutrunsTheReadingOfLogsLeavesACountOnlyTwoBlocksToWaitFor() throws IOException {
+    void aBurstThatOutrunsTheParsingOfOldFilesLeavesACountOnlyTwoBlocksToWaitFor() throws IOException {
         fleet.skippedTasks.addAll(List.of("events", "seal"));
-        TokenLedger ledger = new TokenLedger();
+        TokenLedger ledger = new TokenLedger(_ -> true);
         for (int block = 0; block < 12; block++) {
             fleet.repost(ledger.next(2_000));
         }
@@ -159,17 +147,25 @@ class CountsTest {
     }
 
     @Test
+    void aRestartedReplicaServesAtOnceIfItsFilesHaveTheirLogsIndexed() throws IOException {
+        fleet.start("replica-1");
+        restartWithLogs(false);
+
+        assertThat(fleet.stores.get("replica-0").inventory().warming()).isFalse();
+    }
+
+    @Test
     void aLoneReplicaCountsWithoutWaitingAsSoonAsItHasRestarted() throws IOException {
-        restartWithLogs();
+        restartWithLogs(false);
 
         try (Snapshot snapshot = pinTip()) {
-            KnownIssue.shows(() -> assertThatCode(() -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED))
-                    .doesNotThrowAnyException());
+            assertThatCode(() -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED))
+                    .doesNotThrowAnyException();
         }
     }
 
-    private void restartWithLogs() throws IOException {
-        TokenLedger ledger = new TokenLedger();
+    private void restartWithLogs(boolean oldFormat) throws IOException {
+        TokenLedger ledger = new TokenLedger(_ -> oldFormat);
         for (int block = 0; block < 3; block++) {
             fleet.repost(ledger.next(2_000));
         }

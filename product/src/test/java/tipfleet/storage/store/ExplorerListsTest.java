@@ -53,7 +53,7 @@ class ExplorerListsTest {
     @TempDir
     Path folder;
 
-    private final TokenLedger ledger = new TokenLedger();
+    private final TokenLedger ledger = new TokenLedger(height -> height % 3 == 0);
     private final Random random = new Random(1);
 
     @AutoClose

@@ -2,23 +2,21 @@ package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.ethereum.AssetTransfer;
 import tipfleet.storage.ethereum.TransferRules;
-import tipfleet.storage.index.AssetIndex;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ScanRange;
 
@@ -96,8 +94,7 @@ record ListLedger(List<Block> chain) {
     List<Runnable> checksOfTotals(Snapshot snapshot, List<Address> addresses, int level) {
         List<Transaction> all =
                 newestFirst().stream().map(StoredTransaction::transaction).toList();
-        Set<AssetIndex.Holding> holdings = new HashSet<>();
-        all.forEach(each -> AssetIndex.forEach(TransferRules.of(each.withoutEthereum()), holdings::add));
+
         List<Runnable> checks = new ArrayList<>();
         for (Address address : addresses) {
             checks.add(() -> assertThat(snapshot.historyLength(address, level))
@@ -114,10 +111,12 @@ record ListLedger(List<Block> chain) {
                             Indexes.ASSETS,
                             Bytes.wrap(address.toBytes()),
                             ScanRange.up(0, tip().height(), Integer.MAX_VALUE)))
-                    .map(entry -> new AssetIndex.Holding(
-                            address, Address.read(ByteBuffer.wrap(entry.value().array()))))
-                    .hasSameElementsAs(holdings.stream()
-                            .filter(each -> each.account().equals(address))
+                    .map(entry -> Address.of(entry.value().array()))
+                    .hasSameElementsAs(all.stream()
+                            .flatMap(each -> TransferRules.of(each.withoutEthereum()).stream())
+                            .filter(each -> each.asset() != null
+                                    && (each.from().equals(address) || each.to().equals(address)))
+                            .map(AssetTransfer::asset)
                             .toList()));
         }
         return checks;
@@ -140,7 +139,8 @@ record ListLedger(List<Block> chain) {
 
     private static void checkBlock(Snapshot snapshot, Block block, Random random) {
         assertThat(snapshot.block(block.height())).isEqualTo(block.header());
-        assertThat(snapshot.ethereum(block.header())).isEqualTo(block.ethereum());
+        assertThat(new BlockMember(snapshot.ethereum(block.header())).published())
+                .isEqualTo(block.ethereum());
         int first = random.nextInt(block.transactions().size() + 2);
         int limit = 1 + random.nextInt(100);
         assertThat(snapshot.transactions(block.header(), first, limit))

@@ -22,6 +22,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.Eviction;
 import tipfleet.storage.run.RunPolicy;
@@ -376,8 +377,9 @@ class SharedHistoryTest {
                     .run();
             long before = fleet.bucket.reads();
             Stores.waiting(() -> snapshot.prefetchEthereum(0, Long.MAX_VALUE)).run();
-            Stores.waiting(() -> fleet.chain.forEach(block ->
-                            assertThat(snapshot.ethereum(block.header())).isEqualTo(block.ethereum())))
+            Stores.waiting(() -> fleet.chain.forEach(
+                            block -> assertThat(new BlockMember(snapshot.ethereum(block.header())).published())
+                                    .isEqualTo(block.ethereum())))
                     .run();
             return fleet.bucket.reads() - before;
         }

@@ -46,7 +46,8 @@ class StaggeredMergesTest {
                 fleet.start(id);
             }
             fleet.skippedTasks.add("merge");
-            RandomBlocks names = new RandomBlocks(1, 30, 600);
+            // Another source would give the hashes that the fleet gives to its rivals.
+            RandomBlocks names = fleet.names;
             Stream.iterate(names.block(5, Stores.ORIGIN, 40), block -> names.child(block, 40))
                     .limit(50)
                     .forEach(block -> fleet.repost(new Block(

@@ -46,7 +46,6 @@ import tipfleet.storage.archive.ArchiveLine;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.LogWitness;
@@ -272,13 +271,13 @@ final class StoreFleet implements AutoCloseable {
         List<Settled> later = log.subList((int) base.sequence() + 1, log.size());
         List<BlockInfo> served = Stream.concat(
                         later.stream().map(Settled::block),
-                        givenUp.stream().map(block -> EncodedBlock.of(block).info()))
+                        givenUp.stream().map(block -> Stores.encoded(block).info()))
                 .distinct()
                 .filter(each ->
                         reposted.stream().noneMatch(block -> block.hash().equals(each.hash())))
                 .toList();
         for (BlockInfo each : served) {
-            new ArchivedBlocks(bucket).put(EncodedBlock.of(block(each.hash())), Archives.TIMEOUT);
+            new ArchivedBlocks(bucket).put(Stores.encoded(block(each.hash())), Archives.TIMEOUT);
         }
         abandoned.addAll(givenUp);
         givenUp.clear();
@@ -410,11 +409,11 @@ final class StoreFleet implements AutoCloseable {
             }
             if (chain.size() - finalCount > FORK_WINDOW) {
                 Block next = chain.get(finalCount++);
-                log.add(new Settled(log.size(), EncodedBlock.of(next).info(), false));
+                log.add(new Settled(log.size(), Stores.encoded(next).info(), false));
                 if (random.nextInt(6) == 0) {
                     abandoned.add(names.block(next.height(), next.parent(), 3));
                     log.add(new Settled(
-                            log.size(), EncodedBlock.of(abandoned.getLast()).info(), true));
+                            log.size(), Stores.encoded(abandoned.getLast()).info(), true));
                 }
             }
             round();

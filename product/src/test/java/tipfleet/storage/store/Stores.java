@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -135,7 +136,7 @@ public final class Stores {
     }
 
     public static BlockInfo add(BlockStore store, Block block) throws IOException {
-        EncodedBlock encoded = EncodedBlock.of(block);
+        EncodedBlock encoded = encoded(block);
         StagedFile staged = store.stage(encoded.info(), Eviction.LOCAL);
         encoded.writeTo(staged.path());
         store.add(encoded.info(), staged);
@@ -172,5 +173,11 @@ public final class Stores {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
             open.setLength(length);
         }
+    }
+
+    /** The block's file, which is of format 2 if its hash says so. */
+    static EncodedBlock encoded(Block block) {
+        return EncodedBlock.of(
+                block, block.hash().w2() == TokenLedger.OLD_FORMAT ? FeatureLevel.TWO : FeatureLevel.SUPPORTED);
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,12 +30,25 @@ final class TokenLedger {
     private static final String BATCH = "0x4a39dc06d4c0dbc64b70af90fd698a233a518aa5d07e595d983b8c0526c8f7fb";
     private static final String DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
     private static final String WITHDRAWAL = "0x7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65";
+    /** The third word of the hash of a block that is stored in format 2. */
+    static final long OLD_FORMAT = 0xf02;
+
     private static final Address ZERO = ACCOUNTS.getFirst();
 
     final List<Block> blocks = new ArrayList<>();
     final List<JsonNode> transfers = new ArrayList<>();
     final List<JsonNode> logs = new ArrayList<>();
     private final Random random = new Random(46);
+    private final LongPredicate isOld;
+
+    TokenLedger() {
+        this(_ -> false);
+    }
+
+    /** The blocks at those heights are stored in format 2. */
+    TokenLedger(LongPredicate isOld) {
+        this.isOld = isOld;
+    }
 
     Block next(int size) {
         long height = 5L + blocks.size();
@@ -63,8 +77,8 @@ final class TokenLedger {
         return LongStream.of(numbers).mapToObj("%064x"::formatted).collect(Collectors.joining("", "0x", ""));
     }
 
-    private static Hash blockHash(long height) {
-        return new Hash(height, 0xb, 0, 0);
+    private Hash blockHash(long height) {
+        return new Hash(height, 0xb, isOld.test(height) ? OLD_FORMAT : 0, 0);
     }
 
     /** The first are far busier than the last. */

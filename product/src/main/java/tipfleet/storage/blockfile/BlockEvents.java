@@ -1,0 +1,171 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.TermTable.Group;
+import tipfleet.storage.ethereum.Topics;
+
+/**
+ * The exact index of one block's logs and transfers. It ends a block file of format 3, and is made by parsing for an older one. Like a
+ * {@link BlockIndex}, it keeps its directories in memory and reads one page for a key that the block has. Any thread may use it.
+ *
+ * <pre>
+ * contracts (20 each) | table of addresses | table of other topics | table of derived parties | footer
+ * footer = 1 if the block has an ethereum member, else 0 (1) | the positions of the contracts and of the tables' directories (4 each)
+ * </pre>
+ *
+ * A topic that is an address shares its entry with that account or contract. Derived parties are rare and every history asks for them, so
+ * they have a filter of their own.
+ */
+public final class BlockEvents {
+    static final int FOOTER_BYTES = FrameReader.OVERHEAD + 1 + 4 * Integer.BYTES;
+
+    /** Is shown one term at a time, and may pause or stop the walk. */
+    @FunctionalInterface
+    public interface Visitor<K, V> {
+        void visit(K key, V value) throws IOException;
+    }
+
+    /**
+     * A token that an account sends or receives.
+     *
+     * @param number counts all accounts' holdings in the block, from 1 and in order of their first transfers
+     */
+    public record Held(int number, Address asset) {}
+
+    private final boolean hasMembers;
+    private final ByteBuffer contracts;
+    private final TermTable addresses;
+    private final TermTable words;
+    private final TermTable derived;
+    private final long sizeBytes;
+
+    /** Reads what ends at that position, and keeps the directories in buffers from {@code memory}. */
+    BlockEvents(FrameReader frames, long end, IntFunction<ByteBuffer> memory) throws IOException {
+        ByteBuffer footer = frames.read((int) end - FOOTER_BYTES, FOOTER_BYTES);
+        hasMembers = footer.get() != 0;
+        int start = footer.getInt();
+        sizeBytes = end - start;
+        ByteBuffer checked = frames.read(start, TableWriter.PAGE_BYTES);
+        contracts = memory.apply(checked.remaining()).put(checked);
+        addresses = new TermTable(frames, footer.getInt(), Address.BYTES, memory);
+        words = new TermTable(frames, footer.getInt(), Hash.BYTES, memory);
+        derived = new TermTable(frames, footer.getInt(), Address.BYTES, memory);
+    }
+
+    /** Whether the block has an {@code ethereum} member, without which those of its transactions do not count. */
+    public boolean hasMembers() {
+        return hasMembers;
+    }
+
+    /** What it takes in a file. */
+    public int sizeBytes() {
+        return (int) sizeBytes;
+    }
+
+    /** The indexes of the transactions that are filed under any of the keys. */
+    public BitSet transactions(Collection<EventKey> keys) throws IOException {
+        BitSet found = new BitSet();
+        for (EventKey key : keys) {
+            for (Group group : (Topics.address(key.term()) == null ? words : addresses).groups(key.term())) {
+                if (key.finds(group.role())
+                        && (key.contract() == null || key.contract().equals(contract(group)))) {
+                    group.forEachIndex(found::set);
+                }
+            }
+        }
+        return found;
+    }
+
+    /** The indexes of the transactions that have the account as a {@linkplain TransferRules#derivedParties derived party}. */
+    public BitSet derivedMentions(Address account) throws IOException {
+        BitSet found = new BitSet(0);
+        derived.groups(Topics.of(account)).forEach(group -> group.forEachIndex(found::set));
+        return found;
+    }
+
+    /** The tokens that the account sends or receives, by their numbers. */
+    public List<Held> holdings(Address account) throws IOException {
+        return holdings(addresses.groups(Topics.of(account)));
+    }
+
+    /** Shows each key, and what gives the rising indexes of its transactions. */
+    public void forEachKey(Visitor<EventKey, Supplier<int[]>> visitor) throws IOException {
+        for (TermTable table : List.of(addresses, words)) {
+            table.forEach((term, groups) -> {
+                Map<EventKey, List<Group>> byKey = new LinkedHashMap<>();
+                for (Group group : groups) {
+                    EventKey.forEach(
+                            term,
+                            group.role(),
+                            contract(group),
+                            key -> byKey.computeIfAbsent(key, _ -> new ArrayList<>(1))
+                                    .add(group));
+                }
+                for (Map.Entry<EventKey, List<Group>> each : byKey.entrySet()) {
+                    visitor.visit(each.getKey(), () -> indexes(each.getValue()));
+                }
+            });
+        }
+    }
+
+    /** Shows each derived party, with the rising indexes of its transactions. */
+    public void forEachDerivedParty(Visitor<Address, int[]> visitor) throws IOException {
+        derived.forEach((term, groups) -> visitor.visit(Objects.requireNonNull(Topics.address(term)), indexes(groups)));
+    }
+
+    /** Shows each account that has {@link #holdings}. */
+    public void forEachHolder(Visitor<Address, List<Held>> visitor) throws IOException {
+        addresses.forEach((term, groups) -> {
+            List<Held> held = holdings(groups);
+            if (!held.isEmpty()) {
+                visitor.visit(Objects.requireNonNull(Topics.address(term)), held);
+            }
+        });
+    }
+
+    private List<Held> holdings(List<Group> groups) {
+        List<Held> held = new ArrayList<>();
+        for (Group group : groups) {
+            if (group.role() == TermRole.HOLDER) {
+                group.forEachIndex(number -> held.add(new Held(number, Objects.requireNonNull(contract(group)))));
+            }
+        }
+        held.sort(Comparator.comparingInt(Held::number));
+        return held;
+    }
+
+    /** An index that is in several groups comes once for each. */
+    private static int[] indexes(List<Group> groups) {
+        int bytes = 0;
+        for (Group group : groups) {
+            bytes += group.gaps().remaining();
+        }
+        IntBuffer all = IntBuffer.allocate(bytes);
+        groups.forEach(group -> group.forEachIndex(all::put));
+        int[] indexes = Arrays.copyOf(all.array(), all.position());
+        Arrays.sort(indexes);
+        return indexes;
+    }
+
+    private @Nullable Address contract(Group group) {
+        return group.contract() == 0
+                ? null
+                : Address.read(contracts.slice((group.contract() - 1) * Address.BYTES, Address.BYTES));
+    }
+}

@@ -1,0 +1,147 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.serving.rpc.RpcFixture;
+import tipfleet.storage.blockfile.BlockEvents;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockfile.EventKey;
+import tipfleet.storage.index.EntrySink;
+import tipfleet.storage.index.Index;
+import tipfleet.storage.index.IndexPass;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.index.ParsedEvents;
+import tipfleet.storage.index.ScannedTransaction;
+
+/** A block's index of its logs and transfers, as format 3 stores it and as it is parsed from format 2. */
+class BlockEventsTest {
+    private final List<Integer> reads = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.TWO, FeatureLevel.THREE})
+    void everyKeyFindsExactlyItsTransactions(int level) throws IOException {
+        TokenLedger ledger = new TokenLedger();
+        // The third block has no member.
+        for (int size : List.of(0, 1, 300, 2_000)) {
+            Block block = ledger.next(size);
+            Map<EventKey, BitSet> expected = new HashMap<>();
+            for (int i = 0; i < size; i++) {
+                int index = i;
+                Transaction each = block.transactions().get(i);
+                EventKey.forEach(
+                        block.ethereum().isEmpty() ? each.withoutEthereum() : each,
+                        key -> expected.computeIfAbsent(key, _ -> new BitSet()).set(index));
+            }
+            BlockEvents events = ParsedEvents.of(file(block, level), () -> {});
+
+            Map<EventKey, BitSet> listed = new HashMap<>();
+            events.forEachKey((key, indexes) -> {
+                assertThat(listed.put(key, events.transactions(List.of(key)))).isNull();
+                assertThat(IntStream.of(indexes.get()).distinct().toArray())
+                        .isEqualTo(listed.get(key).stream().toArray());
+            });
+
+            assertThat(listed).isEqualTo(expected);
+            assertThat(events.transactions(List.of(EventKey.transfers(new Address(9, 9, 9))))
+                            .isEmpty())
+                    .isTrue();
+        }
+    }
+
+    /** Replicas of two releases cut the parts of one run, and a scan may go on in a copy that the other made. The digests are those of release 0.8.0. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.TWO, FeatureLevel.THREE})
+    void theEntriesOfRunsAreThoseOfEarlierReleases(int level) throws IOException {
+        BlockFile file = file(new TokenLedger().next(2_000), level);
+
+        assertThat(List.of(entries(Indexes.EVENTS, file), entries(Indexes.ASSETS, file), entries(Indexes.TOTALS, file)))
+                .containsExactly("0x7ea49050", "0x4dd21a57", "0x59ee5a3f");
+    }
+
+    @Test
+    void theBytesOfVersionThreeNeverChange() {
+        assertThat(EncodedBlock.of(new TokenLedger().next(300), FeatureLevel.THREE)
+                        .info()
+                        .digest())
+                .hasToString("0x491d5d0fcf961d57166042e3edbd00907870d97d4e3858fc40dba33155ef088f");
+    }
+
+    @Test
+    void aTopicOfABusyBlockIsFoundInOneSmallRead() throws IOException {
+        Block block = new TokenLedger().next(1);
+        Transaction first = block.transactions().getFirst();
+        List<Transaction> all = IntStream.range(0, 20_000)
+                .mapToObj(i -> new Transaction(
+                        new Hash(1, 1, 1, i),
+                        first.from(),
+                        null,
+                        Amount.ZERO,
+                        Amount.ZERO,
+                        0,
+                        false,
+                        Bytes.EMPTY,
+                        RpcFixture.bytes("{'logs':[{'topics':['%s']}]}".formatted(new Hash(i, 0, 0, 0))),
+                        List.of()))
+                .toList();
+        Block busy = new Block(5, block.hash(), block.parent(), 0, all, List.of(), block.ethereum());
+        BlockEvents events = file(busy, FeatureLevel.THREE).loadEvents(ByteBuffer::allocate);
+        reads.clear();
+
+        BitSet found = events.transactions(List.of(EventKey.logs(null, 0, new Hash(12_345, 0, 0, 0))));
+
+        assertThat(found.stream()).containsExactly(12_345);
+        assertThat(reads).singleElement().matches(bytes -> bytes < 2_000);
+    }
+
+    private static String entries(Index kind, BlockFile file) throws IOException {
+        List<String> all = new ArrayList<>();
+        IndexPass pass = new IndexPass(() -> {});
+        kind.extract(pass, new EntrySink() {
+            @Override
+            public void add(byte[] key, int keyAt, int index, byte[] value, int valueAt, int valueLength) {
+                all.add(Hex.format(Arrays.copyOfRange(key, keyAt, keyAt + kind.keyBytes())) + " " + index + " "
+                        + Hex.format(Arrays.copyOfRange(value, valueAt, valueAt + valueLength)));
+            }
+
+            @Override
+            public void addTransaction(byte[] key, int keyAt, ScannedTransaction transaction, int copies) {
+                throw new AssertionError("these indexes point to no transaction");
+            }
+        });
+        pass.run(file);
+        return Hash.sha256(all.stream()
+                        .sorted()
+                        .map(line -> RpcFixture.bytes(line).array())
+                        .toList())
+                .abbreviated();
+    }
+
+    private BlockFile file(Block block, int level) {
+        EncodedBlock encoded = EncodedBlock.of(block, level);
+        return new BlockFile(encoded.info(), (position, into) -> {
+            reads.add(into.length);
+            encoded.bytes().get((int) position, into);
+        });
+    }
+}
