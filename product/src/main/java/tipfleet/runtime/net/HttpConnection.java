@@ -20,6 +20,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.stream.ChunkedNioFile;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +30,7 @@ import java.nio.channels.FileChannel;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.HttpConnections.Body;
 
@@ -90,6 +93,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         current = exchange;
         exchange.connection = this;
         sent = false;
+        if (exchange.longestSilence.isPositive()) {
+            // Its first event takes no notice of a write that is under way, so only the second counts.
+            long nanos = exchange.longestSilence.toNanos() / 2;
+            open.pipeline().addFirst(new IdleStateHandler(true, 0, 0, nanos, TimeUnit.NANOSECONDS));
+        }
         try {
             Object content = content(exchange.body);
             open.write(exchange.head);
@@ -154,6 +162,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             } else {
                 fail(handshake.cause());
             }
+        } else if (event instanceof IdleStateEvent idle && !idle.isFirst() && current != null) {
+            current.mayRepeat = false;
+            fail(new IOException("it has been silent for " + current.longestSilence.toMillis() + " ms"));
+            siblings.silent(address);
         }
     }
 
@@ -184,6 +196,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The connection is given back first, so that the caller's next request finds it. */
     private void finish(HttpExchange exchange, HttpResponse head) {
         current = null;
+        if (exchange.longestSilence.isPositive()) {
+            Objects.requireNonNull(channel).pipeline().remove(IdleStateHandler.class);
+        }
         if (!sent || retired || !HttpUtil.isKeepAlive(head)) {
             discard();
         } else {

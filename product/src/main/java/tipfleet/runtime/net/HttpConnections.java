@@ -150,7 +150,21 @@ public final class HttpConnections implements AutoCloseable {
     /** A kept connection may have been closed unnoticed, so a request that gets no answer on one is sent again on a new one. */
     public Answer exchange(Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout)
             throws IOException, InterruptedException {
-        return await(new HttpExchange(server, head, body, sink, timeout, true));
+        return exchange(server, head, body, sink, timeout, Duration.ZERO);
+    }
+
+    /** The same, but it also fails once no byte has moved for {@code longestSilence}, unless that is zero. */
+    public Answer exchange(
+            Endpoint server,
+            HttpRequest head,
+            Body body,
+            @Nullable Sink sink,
+            Duration timeout,
+            Duration longestSilence)
+            throws IOException, InterruptedException {
+        HttpExchange exchange = new HttpExchange(server, head, body, sink, timeout, true);
+        exchange.longestSilence = longestSilence;
+        return await(exchange);
     }
 
     /** Like {@link #exchange}, for a request with no body. It does not block, and the result comes on the loop. */

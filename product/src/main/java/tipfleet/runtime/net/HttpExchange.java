@@ -42,6 +42,9 @@ final class HttpExchange {
     /** Whether it is sent again if a kept connection ends before its answer has begun. */
     boolean mayRepeat;
 
+    /** It fails once no byte has moved either way for so long. Zero means never. */
+    Duration longestSilence = Duration.ZERO;
+
     /** The connection that carries it, or is being opened for it. */
     @Nullable
     HttpConnection connection;

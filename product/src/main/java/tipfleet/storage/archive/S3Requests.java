@@ -46,6 +46,11 @@ final class S3Requests implements AutoCloseable {
 
     private static final Duration HARMLESS_SKEW = Duration.ofMinutes(4);
 
+    private static final int SILENCES_PER_TIMEOUT = 6;
+
+    /** A sound store can take nearly this long to answer. */
+    private static final Duration SHORTEST_SILENCE = Duration.ofSeconds(3);
+
     /** Transfers read and write files on this loop, so a slow disk must not hold up the small calls on the other. */
     private static final class Transfers {
         static final EventLoop LOOP = Transport.eventLoops("archive", 1).next();
@@ -102,7 +107,13 @@ final class S3Requests implements AutoCloseable {
             HttpRequest head = signed(request, awaitKeys(deadline));
             try {
                 Answer answer = (transfer ? transfers : calls)
-                        .exchange(server, head, request.body(), request.sink(), deadline.left());
+                        .exchange(
+                                server,
+                                head,
+                                request.body(),
+                                request.sink(),
+                                deadline.left(),
+                                longestSilence(request, timeout, attempt));
                 if (!pause(setback(answer), attempt, deadline, setbacks)) {
                     return answer;
                 }
@@ -159,6 +170,21 @@ final class S3Requests implements AutoCloseable {
         transfers.close();
         closed = true;
         reads.values().forEach(HttpConnections::close);
+    }
+
+    /**
+     * A request that hangs is sent again, so that it does not hold its caller for a whole minute. The last attempt has all the time that is
+     * left, so a slow store still gets through. An attempt that was given up may land late, which is harmless only for a read, or for a
+     * file, whose key names its content.
+     */
+    private static Duration longestSilence(Request request, Duration timeout, int attempt) {
+        boolean mayLandLate = request.method().equals(HttpMethod.GET)
+                || request.method().equals(HttpMethod.HEAD)
+                || request.body() instanceof Body.File;
+        Duration silence = timeout.dividedBy(SILENCES_PER_TIMEOUT);
+        return mayLandLate && Setback.PASSING.allowsAnother(attempt) && silence.compareTo(SHORTEST_SILENCE) >= 0
+                ? silence
+                : Duration.ZERO;
     }
 
     /** Waits for the next attempt, or returns false if there is to be none. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -39,7 +40,9 @@ final class FaultyProxy implements AutoCloseable {
         ONE_BAD_GATEWAY,
         ONE_GATEWAY_TIMEOUT,
         ONE_CUT_ANSWER,
-        ONE_LOST_REQUEST
+        ONE_LOST_REQUEST,
+        /** Takes a request and all that follows it on that connection, and passes nothing on. */
+        ONE_UNANSWERED_CONNECTION
     }
 
     private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
@@ -93,6 +96,10 @@ final class FaultyProxy implements AutoCloseable {
                 } else if (now == Fault.ONE_LOST_REQUEST && upload) {
                     fault = Fault.NONE;
                     continue;
+                } else if (now == Fault.ONE_UNANSWERED_CONNECTION && upload) {
+                    fault = Fault.NONE;
+                    in.transferTo(OutputStream.nullOutputStream());
+                    return;
                 } else if ((now == Fault.ONE_BAD_GATEWAY || now == Fault.ONE_GATEWAY_TIMEOUT) && upload) {
                     fault = Fault.NONE;
                     refuse(from, now == Fault.ONE_BAD_GATEWAY ? "502 Bad Gateway" : "504 Gateway Timeout", "<html>");

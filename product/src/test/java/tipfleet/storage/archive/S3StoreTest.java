@@ -216,6 +216,21 @@ class S3StoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void lookUpAndUploadThatGetNoAnswerAreSentAgainWithinTheirTimeout(@TempDir Path folder) throws IOException {
+        Path file = Files.write(folder.resolve("file"), DIGITS);
+        Duration timeout = Duration.ofSeconds(20);
+
+        proxy.fault = Fault.ONE_LOST_REQUEST;
+        assertThat(store.stat(FaultyProxy.MARK, timeout)).isEmpty();
+        assertThat(proxy.fault).isEqualTo(Fault.NONE);
+
+        proxy.fault = Fault.ONE_UNANSWERED_CONNECTION;
+        store.put(FaultyProxy.MARK, file, Checksum.of(file), timeout);
+        assertThat(proxy.fault).isEqualTo(Fault.NONE);
+        assertThat(store.get(FaultyProxy.MARK, TIMEOUT)).contains(DIGITS);
+    }
+
+    @Test
     void queryReadThatGetsNoAnswerIsSentAgain() throws IOException {
         store.put(FaultyProxy.MARK, DIGITS, TIMEOUT);
         proxy.fault = Fault.ONE_LOST_REQUEST;
