@@ -21,6 +21,11 @@ interface PartSource {
     /** Builds parts, in the order given. */
     void build(List<Part> parts, Receiver receiver) throws IOException;
 
+    /** About how long {@link #archiveTargets} may take. */
+    default long archivingNanos() {
+        return 0;
+    }
+
     /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it. */
     default void archiveTargets() throws IOException {}
 

@@ -181,7 +181,8 @@ public final class SealingJob {
             }
             long poll = Math.clamp(Math.max(waited, buildNanos) / 4, SOONEST_NANOS, longestPollNanos);
             int turn = duties.turn(runs.getFirst().run().mark());
-            if (now() - listedNanos >= (turn == 0 ? poll / 2 : turn * patienceNanos()) + (turn + 1L) * listingNanos()
+            long turnNanos = patienceNanos() + source.archivingNanos();
+            if (now() - listedNanos >= (turn == 0 ? poll / 2 : turn * turnNanos) + (turn + 1L) * listingNanos()
                     || (turn == 0 && missingCount < 0)) {
                 sealIfComplete();
             }

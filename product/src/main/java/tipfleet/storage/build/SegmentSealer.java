@@ -32,8 +32,11 @@ public final class SegmentSealer {
     /** Sealing has the priority of queries, so only its pace leaves a busy core to them. */
     private static final double BUSY_CORE_SHARE = 0.1;
 
-    /** A cut that lasts longer leaves too little of that minute for the parity. */
-    private static final int PATIENCES_BEFORE_HURRYING = 4;
+    /**
+     * A long cut leaves too little of that minute for the parity, so after this its share doubles with each patience. All replicas cut at the
+     * same time, and a jump to full speed would stall them together.
+     */
+    private static final int PATIENCES_BEFORE_HURRYING = 2;
 
     private static final long LONGEST_POLL_NANOS = 2_000_000_000;
 
@@ -49,6 +52,7 @@ public final class SegmentSealer {
     private final DiskBudget budget;
     private final HistoryPressure pressure;
     private final DutyCycle pace;
+    private final EarlyScan early;
     private @Nullable SealingJob job;
 
     /** The last catalog that has called for the job. An earlier one may lack a rewind's tombstone, which would drop the job's runs. */
@@ -82,6 +86,7 @@ public final class SegmentSealer {
         this.timing = timing;
         this.budget = budget;
         pace = new DutyCycle(budget::isBlockArriving);
+        early = new EarlyScan(blocks, files, pace);
     }
 
     /**
@@ -95,13 +100,11 @@ public final class SegmentSealer {
                 && policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
         if (segment == null || !duties.areKnown()) {
             job = null;
+            scanEarly(catalog, new Segment(window).finalBlocks(), duties);
             return TaskStep.IDLE;
         }
         Shards salted = shards(catalog);
-        List<SizedRun> runs = policy
-                .with(policy.indexes().at(standing.chain().level()))
-                .cut(segment, salted, duties.isShared(), standing.namesContent())
-                .stream()
+        List<SizedRun> runs = presentPolicy().cut(segment, salted, duties.isShared(), standing.namesContent()).stream()
                 .filter(each -> catalog.covers(each.run()) || !catalog.hasDropped(each.run()))
                 .toList();
         planned = catalog;
@@ -115,6 +118,7 @@ public final class SegmentSealer {
                     new ProtectedBlocks(archive),
                     onPassedOver,
                     files,
+                    early,
                     pace);
             job = new SealingJob(
                     runs, salted, source, cut -> planned.with(segment, salted, cut), archived, catalogs, files, timing);
@@ -131,12 +135,25 @@ public final class SegmentSealer {
 
     /** The share of a core for a cut that was not urgent when its step began. One step can outlast a whole peak. */
     static double usualShare(HistoryTiming timing, long plannedNanos) {
-        long tookNanos = timing.clock().getAsLong() - plannedNanos;
-        if (!timing.paced()
-                || tookNanos >= PATIENCES_BEFORE_HURRYING * timing.patience().toNanos()) {
+        if (!timing.paced()) {
             return 1;
         }
-        return timing.busy().getAsBoolean() ? BUSY_CORE_SHARE : CORE_SHARE;
+        double patiences = (double) (timing.clock().getAsLong() - plannedNanos)
+                / timing.patience().toNanos();
+        double atFirst = timing.busy().getAsBoolean() ? BUSY_CORE_SHARE : CORE_SHARE;
+        return Math.min(1, atFirst * Math.pow(2, Math.max(0, patiences - PATIENCES_BEFORE_HURRYING)));
+    }
+
+    /** A replica that is catching up may never cut this segment. */
+    private void scanEarly(Catalog catalog, List<BlockInfo> finalBlocks, Duties duties) throws IOException {
+        if (duties.isActive() && !finalBlocks.isEmpty()) {
+            pace.followShare(() -> usualShare(timing, timing.clock().getAsLong()));
+            early.advance(finalBlocks, presentPolicy(), shards(catalog), duties.isShared());
+        }
+    }
+
+    private RunPolicy presentPolicy() {
+        return policy.with(policy.indexes().at(standing.chain().level()));
     }
 
     private Shards shards(Catalog catalog) throws IOException {

@@ -23,11 +23,15 @@ import tipfleet.storage.run.SegmentCutter;
 final class SegmentSource implements PartSource {
     private static final int LOOK_UPS_AT_ONCE = 64;
 
+    /** A busy small host reads blocks back and adds them to their parity at about 25 MB/s. */
+    private static final long READ_BACK_NANOS_PER_BYTE = 40;
+
     private final Shards shards;
     private final WindowBlocks blocks;
     private final PartFiles files;
     private final DutyCycle pace;
     private final SegmentCutter cutter;
+    private final EarlyScan early;
     private final CompactionFilter compaction;
     private final ProtectedBlocks protection;
     private final Consumer<BlockInfo> onPassedOver;
@@ -45,7 +49,9 @@ final class SegmentSource implements PartSource {
             ProtectedBlocks protection,
             Consumer<BlockInfo> onPassedOver,
             PartFiles files,
+            EarlyScan early,
             DutyCycle pace) {
+        this.early = early;
         this.shards = shards;
         this.blocks = blocks;
         this.files = files;
@@ -70,12 +76,17 @@ final class SegmentSource implements PartSource {
 
     @Override
     public void build(List<Part> parts, Receiver receiver) throws IOException {
-        cutter.cut(parts, (part, entries) -> {
+        early.cut(cutter, parts, (part, entries) -> {
             try (PartFiles.Draft draft = files.write(
                     part, shards, pace, writer -> compaction.write(part.run().kind(), entries, writer))) {
                 receiver.accept(draft);
             }
         });
+    }
+
+    @Override
+    public long archivingNanos() {
+        return served.stream().mapToLong(BlockInfo::sizeBytes).sum() * READ_BACK_NANOS_PER_BYTE;
     }
 
     @Override

@@ -1,41 +1,27 @@
 package tipfleet.storage.run;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedTransaction;
-import tipfleet.storage.index.EntrySink;
 import tipfleet.storage.index.Index;
-import tipfleet.storage.index.IndexPass;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.MergeRule;
-import tipfleet.storage.index.ScannedTransaction;
 
 /** Cuts parts of runs from a segment's block files. It reads the transactions once for many parts. */
 public final class SegmentCutter {
     /** About the most native memory that one pass over the blocks takes. It holds a fifteenth of a full-size segment's shards. */
-    private static final long PASS_BYTES = 256 << 20;
+    public static final long PASS_BYTES = 256 << 20;
 
     /** A run's entries take at most about this share of their blocks' size, while they are pointers. */
     private static final int BLOCK_BYTES_PER_ENTRY_BYTE = 5;
-
-    private static final int ENTRIES_PER_PAUSE = 1024;
-
-    /** One slot takes whole transactions up to this share of a block. Beyond it they are a busy account's, and mostly not kept. */
-    private static final int SLOT_SHARE = 100;
 
     /** Reads block files, and notes any damage. */
     public interface Blocks {
@@ -60,9 +46,7 @@ public final class SegmentCutter {
     private final Blocks blocks;
     private final boolean whole;
     private final DutyCycle pace;
-    private final IndexPass scan = new IndexPass(this::pauseNowAndThen);
     private final Map<Index, Long> sampledBytes = new HashMap<>();
-    private int sincePause;
 
     /** With {@code whole}, most transactions come with their pointers, and {@link #body} reads any other that is needed. */
     public SegmentCutter(Segment segment, Shards shards, boolean whole, Blocks blocks, DutyCycle pace) {
@@ -81,6 +65,23 @@ public final class SegmentCutter {
         }
     }
 
+    /** The same, with the help of a scan that began before the segment was complete. Any part that it lacks gets a pass as usual. */
+    public void cut(List<Part> parts, SegmentScan early, Sink sink) throws IOException {
+        boolean fits = early.leadsTo(finalBlocks, shards, whole);
+        List<Part> lacking = new ArrayList<>();
+        for (Part part : parts) {
+            if (fits && early.covers(part)) {
+                cut(lacking, sink);
+                lacking.clear();
+                early.extendTo(finalBlocks);
+                sink.accept(part, early.sorted(part));
+            } else {
+                lacking.add(part);
+            }
+        }
+        cut(lacking, sink);
+    }
+
     /** Divides the parts into groups that each take one scan of the blocks, and about so much memory at most. */
     public List<List<Part>> passes(List<Part> parts, long passBytes) throws IOException {
         List<List<Part>> passes = new ArrayList<>();
@@ -92,16 +93,14 @@ public final class SegmentCutter {
 
     /** Cuts one of the {@link #passes}. */
     public void cutInOnePass(List<Part> some, Sink sink) throws IOException {
-        try (Resources open = new Resources()) {
-            Map<Index, SortBuffer> buffers = new HashMap<>();
-            some.stream()
-                    .collect(Collectors.groupingBy(part -> part.run().kind()))
-                    .forEach((kind, ofKind) -> buffers.put(kind, open.add(new SortBuffer(ofKind, shards))));
-            fill(buffers);
+        try (SegmentScan scan = new SegmentScan(some, shards, whole, blocks, pace)) {
+            if (some.getFirst().run().kind().equals(Indexes.BLOCKS)) {
+                scan.addRecords(segment);
+            } else {
+                scan.extendTo(finalBlocks);
+            }
             for (Part part : some) {
-                sink.accept(
-                        part,
-                        Objects.requireNonNull(buffers.get(part.run().kind())).sorted(part));
+                sink.accept(part, scan.sorted(part));
             }
         }
     }
@@ -139,94 +138,9 @@ public final class SegmentCutter {
         }
         if (segment.bytes() > PASS_BYTES / 4 && !sampledBytes.containsKey(kind)) {
             BlockInfo largest = Collections.max(finalBlocks, Comparator.comparingLong(BlockInfo::sizeBytes));
-            int bytes = blocks.read(largest, file -> new BlockEntries(kind, file, this::pauseNowAndThen).sizeBytes());
+            int bytes = blocks.read(largest, file -> new BlockEntries(kind, file, pace::pause).sizeBytes());
             sampledBytes.put(kind, bytes * segment.bytes() / largest.sizeBytes());
         }
         return sampledBytes.getOrDefault(kind, segment.bytes());
-    }
-
-    private void fill(Map<Index, SortBuffer> buffers) throws IOException {
-        SortBuffer records = buffers.get(Indexes.BLOCKS);
-        if (records != null) {
-            addRecords(records);
-            return;
-        }
-        for (BlockInfo block : finalBlocks) {
-            blocks.read(block, file -> {
-                buffers.forEach((kind, buffer) -> kind.extract(scan, new BufferSink(block, buffer)));
-                scan.run(file);
-                return file;
-            });
-        }
-    }
-
-    /** An abandoned block's own height may lie outside the run, so its record is filed under the run's first. */
-    private void addRecords(SortBuffer buffer) {
-        for (Settled entry : segment.entries()) {
-            long height = (entry.abandoned() ? finalBlocks.getFirst() : entry.block()).height();
-            List<Hash> keys = entry.abandoned()
-                    ? List.of(entry.block().hash())
-                    : List.of(entry.block().hash(), RunKey.asHash(shards, height));
-            for (Hash key : keys) {
-                SortBuffer.Bucket bucket = buffer.bucket(key.toBytes(), 0);
-                if (bucket != null) {
-                    buffer.add(bucket, key.toBytes(), 0, height, 0, SettledRecord.BYTES)
-                            .put(SettledRecord.encode(entry));
-                }
-            }
-        }
-    }
-
-    private void pauseNowAndThen() throws IOException {
-        if (++sincePause == ENTRIES_PER_PAUSE) {
-            sincePause = 0;
-            pace.pause();
-        }
-    }
-
-    /** Takes those of one block's entries that the buffer wants. */
-    private final class BufferSink implements EntrySink {
-        private final long height;
-        private final long slotBytes;
-        private final SortBuffer buffer;
-
-        BufferSink(BlockInfo block, SortBuffer buffer) {
-            height = block.height();
-            slotBytes = block.sizeBytes() / SLOT_SHARE;
-            this.buffer = buffer;
-        }
-
-        @Override
-        public boolean wants(byte[] key) {
-            return buffer.bucket(key, 0) != null;
-        }
-
-        @Override
-        public void add(byte[] key, int keyAt, int index, byte[] value, int valueAt, int valueLength) {
-            EntrySink.check(index, valueLength);
-            SortBuffer.Bucket bucket = buffer.bucket(key, keyAt);
-            if (bucket != null) {
-                buffer.add(bucket, key, keyAt, height, index, valueLength).put(value, valueAt, valueLength);
-            }
-        }
-
-        @Override
-        public void addTransaction(byte[] key, int keyAt, ScannedTransaction transaction, int copies) {
-            SortBuffer.Bucket bucket = buffer.bucket(key, keyAt);
-            if (bucket == null) {
-                return;
-            }
-            int length = transaction.length();
-            // Decided here, where the parties are counted anyway. Asking for each of them would cost their square.
-            boolean mayBeWhole = whole && (long) copies * length <= CompactionFilter.LARGEST_WHOLE_BYTES;
-            boolean withBody = mayBeWhole && length < LONGEST_VALUE_BYTES && bucket.bytesAt(height) < slotBytes;
-            int valueBytes = TransactionValue.POINTER_BYTES + (withBody ? length : 0);
-            ByteBuffer value =
-                    buffer.add(bucket, key, keyAt, height, transaction.index(), valueBytes, mayBeWhole && !withBody);
-            value.putInt(transaction.position());
-            if (withBody) {
-                transaction.writeTo(value);
-            }
-        }
     }
 }

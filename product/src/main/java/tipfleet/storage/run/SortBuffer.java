@@ -3,6 +3,7 @@ package tipfleet.storage.run;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,12 +30,19 @@ final class SortBuffer implements AutoCloseable {
     /** The top bit of the value's length says {@link RunCursor#lacksBody}. */
     private static final int LACKS_BODY = 0x8000;
 
+    private static final Cleaner CLEANER = Cleaner.create();
+
     private final SortedRun run;
     private final Shards shards;
     private final @Nullable Bucket[] buckets = new Bucket[Shards.SLOTS];
-    private final Arena arena = Arena.ofConfined();
+    private final Arena arena = Arena.ofShared();
+
+    /** A store that closes between two blocks of a segment leaves its buffers to the collector. */
+    private final Cleaner.Cleanable release = CLEANER.register(this, arena::close);
+
     private final Cursor cursor;
     private MemorySegment slab = MemorySegment.NULL;
+    private long nativeBytes;
 
     /** One slot's entries. */
     static final class Bucket {
@@ -56,6 +64,15 @@ final class SortBuffer implements AutoCloseable {
         this.shards = shards;
         cursor = new Cursor();
         parts.stream().flatMapToInt(Part::slots).forEach(slot -> buckets[slot] = new Bucket());
+    }
+
+    /** Whether it keeps all of that part's slots, from the same height on. */
+    boolean covers(Part part) {
+        return part.run().first() == run.first() && part.slots().allMatch(slot -> buckets[slot] != null);
+    }
+
+    long nativeBytes() {
+        return nativeBytes;
     }
 
     /** The bucket for the key at that place, or null if the key is not wanted. */
@@ -90,13 +107,14 @@ final class SortBuffer implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        release.clean();
     }
 
     private void spill(Bucket bucket) {
         int length = bucket.newest.position();
         if (slab.byteSize() < length) {
             slab = arena.allocate(SLAB_BYTES);
+            nativeBytes += SLAB_BYTES;
         }
         MemorySegment.copy(bucket.newest.array(), 0, slab, ValueLayout.JAVA_BYTE, 0, length);
         bucket.chunks.add(slab.asSlice(0, length));

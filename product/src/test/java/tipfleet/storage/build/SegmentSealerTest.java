@@ -10,8 +10,8 @@ import tipfleet.storage.duty.HistoryTiming;
 
 class SegmentSealerTest {
     @ParameterizedTest
-    @CsvSource({"false,39,0.25", "true,39,0.1", "false,40,1", "true,40,1"})
-    void aCutLeavesABusyCoreToQueriesUntilItIsLate(boolean busy, long seconds, double share) {
+    @CsvSource({"false,20,0.25", "true,20,0.1", "true,30,0.2", "true,40,0.4", "false,40,1", "true,54,1"})
+    void aCutLeavesABusyCoreToQueriesAndTakesMoreTheLaterItIs(boolean busy, long seconds, double share) {
         var timing = new HistoryTiming(
                 () -> seconds * SECOND, HistoryTiming.DEFAULT.patience(), Duration.ZERO, true, () -> busy);
 
