@@ -15,29 +15,24 @@ import tipfleet.protocol.ledger.Amount;
  */
 final class Amounts {
     private static final int LIMBS = 0x80;
-    private static final int LIMB_DIGITS = 18;
-    private static final long LIMB_LIMIT = 1_000_000_000_000_000_000L;
 
     private Amounts() {}
 
     static int size(Amount amount) {
-        String digits = amount.digits();
-        int lowLimbs = (digits.length() - 1) / LIMB_DIGITS;
-        return 1 + byteCount(limb(digits, 0, digits.length() - lowLimbs * LIMB_DIGITS)) + lowLimbs * Long.BYTES;
+        int lowLimbs = amount.limbCount() - 1;
+        return 1 + byteCount(amount.limb(lowLimbs)) + lowLimbs * Long.BYTES;
     }
 
     static void put(ByteBuffer out, Amount amount) {
-        String digits = amount.digits();
-        int lowLimbs = (digits.length() - 1) / LIMB_DIGITS;
-        int at = digits.length() - lowLimbs * LIMB_DIGITS;
-        long first = limb(digits, 0, at);
+        int lowLimbs = amount.limbCount() - 1;
+        long first = amount.limb(lowLimbs);
         int firstBytes = byteCount(first);
         out.put((byte) (LIMBS + firstBytes + lowLimbs * Long.BYTES));
         for (int shift = (firstBytes - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
             out.put((byte) (first >>> shift));
         }
-        for (; at < digits.length(); at += LIMB_DIGITS) {
-            out.putLong(limb(digits, at, at + LIMB_DIGITS));
+        for (int place = lowLimbs - 1; place >= 0; place--) {
+            out.putLong(amount.limb(place));
         }
     }
 
@@ -48,7 +43,7 @@ final class Amounts {
     static Amount get(ByteBuffer in, String field) {
         int lead = Byte.toUnsignedInt(in.get());
         try {
-            return lead == LIMBS ? Amount.ZERO : new Amount(lead < LIMBS ? digits(in, lead) : limbs(in, lead - LIMBS));
+            return lead == LIMBS ? Amount.ZERO : lead < LIMBS ? new Amount(digits(in, lead)) : limbs(in, lead - LIMBS);
         } catch (IllegalArgumentException e) {
             throw new InvalidBlockException(field, String.valueOf(e.getMessage()));
         }
@@ -65,33 +60,20 @@ final class Amounts {
         return new String(digits, ISO_8859_1);
     }
 
-    private static String limbs(ByteBuffer in, int size) {
+    private static Amount limbs(ByteBuffer in, int size) {
         int lowLimbs = (size - 1) / Long.BYTES;
         long first = 0;
         for (int i = size - lowLimbs * Long.BYTES; i > 0; i--) {
             first = first << Byte.SIZE | Byte.toUnsignedInt(in.get());
         }
-        String digits = text(first);
+        if (lowLimbs <= 1) {
+            return lowLimbs == 0 ? Amount.ofLimbs(0, first) : Amount.ofLimbs(first, in.getLong());
+        }
+        StringBuilder digits = new StringBuilder(Amount.limbDigits(first));
         for (int i = 0; i < lowLimbs; i++) {
-            String low = text(in.getLong());
-            digits = digits + "0".repeat(LIMB_DIGITS - low.length()) + low;
+            digits.append(Amount.limbDigits(in.getLong()));
         }
-        return digits;
-    }
-
-    private static String text(long limb) {
-        if (limb < 0 || limb >= LIMB_LIMIT) {
-            throw new IllegalArgumentException("a limb must be below 10^18");
-        }
-        return Long.toString(limb);
-    }
-
-    private static long limb(String digits, int from, int to) {
-        long limb = 0;
-        for (int i = from; i < to; i++) {
-            limb = 10 * limb + digits.charAt(i) - '0';
-        }
-        return limb;
+        return new Amount(digits.toString());
     }
 
     private static int byteCount(long limb) {

@@ -1,9 +1,8 @@
 package tipfleet.storage.blockfile;
 
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
@@ -42,8 +41,18 @@ public final class BlockRules {
                 throw e.within("transactions[" + i + "]");
             }
         }
-        checkItems("transactions", block.transactions(), "hash", Transaction::hash);
-        checkItems("accounts", block.accounts(), "address", Account::address);
+        List<Transaction> transactions = block.transactions();
+        List<Account> accounts = block.accounts();
+        checkDistinct(
+                "transactions",
+                "hash",
+                KeyOrder.ofHashes(transactions, Transaction::hash),
+                i -> transactions.get(i).hash());
+        checkDistinct(
+                "accounts",
+                "address",
+                KeyOrder.ofAddresses(accounts, Account::address),
+                i -> accounts.get(i).address());
     }
 
     private static void checkSize(Bytes member, String field) {
@@ -52,16 +61,16 @@ public final class BlockRules {
         }
     }
 
-    private static <T> void checkItems(String list, List<T> items, String keyField, Function<T, ?> key) {
-        Map<Object, Integer> seen = HashMap.newHashMap(items.size());
-        for (int i = 0; i < items.size(); i++) {
-            T item = items.get(i);
-            Integer earlier = seen.put(key.apply(item), i);
-            if (earlier != null) {
-                throw new InvalidBlockException(
-                        "%s[%d].%s".formatted(list, i, keyField),
-                        "%s is listed twice, first as %s[%d]".formatted(key.apply(item), list, earlier));
-            }
-        }
+    private static void checkDistinct(String list, String keyField, KeyOrder keys, IntFunction<Object> key) {
+        int[] order = keys.indexes();
+        keys.repeats().stream()
+                .boxed()
+                .min(Comparator.comparingInt(rank -> order[rank]))
+                .ifPresent(rank -> {
+                    throw new InvalidBlockException(
+                            "%s[%d].%s".formatted(list, order[rank], keyField),
+                            "%s is listed twice, first as %s[%d]"
+                                    .formatted(key.apply(order[rank]), list, order[rank - 1]));
+                });
     }
 }

@@ -51,7 +51,7 @@ final class Format1Encoder extends Encoder {
     @Override
     Layout writeIndexes(Block block, int ethereum) {
         int[] accounts =
-                KeyOrder.of(block.accounts().stream().map(Account::address).toList(), Address::w0);
+                KeyOrder.ofAddresses(block.accounts(), Account::address).indexes();
         frames.begin();
         IntStream.of(accounts).forEach(out::putInt);
         int accountOrder = frames.end();
@@ -97,7 +97,7 @@ final class Format1Encoder extends Encoder {
     private int writeTransactionTable(List<Transaction> transactions) {
         List<Hash> hashes = transactions.stream().map(Transaction::hash).toList();
         TableWriter table = new TableWriter(frames, out, Hash.BYTES, hashes.size());
-        for (int index : KeyOrder.of(hashes, Hash::w0)) {
+        for (int index : KeyOrder.ofHashes(hashes, hash -> hash).indexes()) {
             hashes.get(index).write(table.entry(Key.fingerprint(hashes.get(index))));
             out.put((byte) Integer.BYTES).putInt(positions[index]);
         }

@@ -1,7 +1,6 @@
 package tipfleet.storage.blockfile;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -9,8 +8,7 @@ import tipfleet.protocol.ledger.Transaction;
 
 /** Every mention of an account in a block, grouped by account in rising order. Groups are numbered from 0. */
 final class Mentions {
-    private final List<Address> addresses = new ArrayList<>();
-    private final int[] order;
+    private final Address[] groupAddresses;
     private final int[] groupStarts;
 
     /** In sorted order: a transaction's position, or the complement of a place in the list of accounts. */
@@ -19,6 +17,7 @@ final class Mentions {
     /** The positions are those of the transactions. */
     Mentions(List<Account> accounts, List<Transaction> transactions, int[] positions) {
         int[] unsorted = new int[accounts.size() + mostParties(transactions)];
+        List<Address> addresses = new ArrayList<>(unsorted.length);
         for (Account account : accounts) {
             unsorted[addresses.size()] = ~addresses.size();
             addresses.add(account.address());
@@ -29,18 +28,19 @@ final class Mentions {
                 addresses.add(party);
             }
         }
-        order = KeyOrder.of(addresses, Address::w0);
+        KeyOrder keys = KeyOrder.ofAddresses(addresses, address -> address);
+        int[] order = keys.indexes();
         places = new int[order.length];
-        int[] starts = new int[order.length + 1];
-        int groups = 0;
-        for (int i = 0; i < order.length; i++) {
-            places[i] = unsorted[order[i]];
-            if (i == 0 || !addresses.get(order[i]).equals(addresses.get(order[i - 1]))) {
-                starts[groups++] = i;
+        groupStarts = new int[order.length - keys.repeats().cardinality() + 1];
+        groupAddresses = new Address[groups()];
+        for (int rank = 0, group = 0; rank < order.length; rank++) {
+            places[rank] = unsorted[order[rank]];
+            if (!keys.repeats().get(rank)) {
+                groupAddresses[group] = keys.address(rank);
+                groupStarts[group++] = rank;
             }
         }
-        starts[groups] = order.length;
-        groupStarts = Arrays.copyOf(starts, groups + 1);
+        groupStarts[groups()] = order.length;
     }
 
     static int mostParties(List<Transaction> transactions) {
@@ -56,7 +56,7 @@ final class Mentions {
     }
 
     Address address(int group) {
-        return addresses.get(order[groupStarts[group]]);
+        return groupAddresses[group];
     }
 
     boolean hasState(int group) {
