@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.ethereum.Topics;
 
 /** Collects the entries of one {@link TermTable}, and writes it. One thread owns it. */
 final class TermTableWriter {
@@ -60,9 +62,10 @@ final class TermTableWriter {
 
     /** Writes the long values and then the table, and returns the position of its directory. */
     int write(FrameWriter frames, ByteBuffer out) {
-        int[] order = KeyOrder.of(
-                terms,
-                keyBytes == Hash.BYTES ? Hash::w0 : term -> term.w1() << Integer.SIZE | term.w2() >>> Integer.SIZE);
+        KeyOrder sorted = keyBytes == Hash.BYTES
+                ? KeyOrder.ofHashes(terms, term -> term)
+                : KeyOrder.ofAddresses(terms, term -> Objects.requireNonNull(Topics.address(term)));
+        int[] order = sorted.indexes();
         int[] ends = new int[terms.size()];
         long[] grouped = groupByTerm(order, ends);
         ByteBuffer values = ByteBuffer.allocate(count * MOST_ENTRY_BYTES);
