@@ -188,3 +188,8 @@ And `collect` rewrites a node's log, so a second run on the same fleet has no lo
 
 Not yet run on real hosts: a real bucket's habits, a ledger with logs, a large merge, a cut by the network in place of a pause, a return with empty disks, and a full archive under the new admission.
 All three runs of the new path's second build still let parity vouch for abandoned blocks, [which was then undone](cheaper-blocks.md#abandoned-blocks), so replicas now read more after each seal than they did there.
+
+## The question of one cell
+
+How many requests a second does one real one-core replica carry with none failed, what does it cost with no queries, and where does its core go at the limit?
+The runs above stopped at 1,350, and only real hosts have the cost of packets and stolen time. One cell of 15 replicas is the smallest fleet whose disks hold a year's recent runs.

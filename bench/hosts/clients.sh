@@ -12,7 +12,7 @@ run_client() {
   shift
   case $role in
     client)
-      echo "bursts: [{every: ${peak_every}s, lasts: ${peak_seconds}s, times: 2}]" >"$own/peak.yaml"
+      echo "bursts: [$(IFS=, && echo "${bursts[*]}")]" >"$own/peak.yaml"
       traffic=(--urls "$(own_gateways)" --rate $((rate / ${#clients[@]})) --workload "$own/peak.yaml" "${client_options[@]}")
       ;;
     probe)

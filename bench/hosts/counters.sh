@@ -21,6 +21,7 @@ read_counters() {
     file ~ /io$/ { if ($1 ~ /^(read|write)_bytes/) put("disk " substr($1, 1, length($1) - 1), "", $2); next }
     file ~ /comm$/ { gsub(/[-# ]*[0-9]+$/, ""); thread[path[5]] = $0; next }
     { put("thread " thread[path[5]], path[5], $1); put("queued " thread[path[5]], path[5], $2) }' || true
+  grep -sH '' /proc/[0-9]*/task/*/schedstat | awk -F'[/: ]' '{ printf "busiest thread\t%s\t%s\n", $5, $7 }' || true
   ss -tinHO | awk -v first="$port" '
     function ours(end) { sub(/.*:/, "", end); return end + 0 >= first && end + 0 < first + 100 ? end : "" }
     ours($4) != "" || ours($5) != "" {
@@ -38,13 +39,15 @@ save_counters() {
   done
 }
 
-# Prints each period's name, a counter's name, and how much it rose. One that is new or has fallen began again at zero.
+# Prints each period's name, a counter's name, and how much it rose, over all its owners but for the busiest thread of any program.
+# One that is new or has fallen began again at zero.
 counters_by_period() {
   local period seconds
   for period in "${periods[@]}"; do
     seconds=${period#*=}
     awk -F'\t' -v period="${period%=*}" '
       NR == FNR { before[$1, $2] = $3; answered = answered || $1 ~ /^tipfleet/; next }
+      $1 == "busiest thread" { if ($3 - before[$1, $2] > rise[$1]) rise[$1] = $3 - before[$1, $2]; next }
       answered || $1 !~ /^tipfleet/ { rise[$1] += $3 - ($3 >= before[$1, $2] + 0 ? before[$1, $2] : 0) }
       END { for (name in rise) if (rise[name]) printf "%s\t%s\t%.4f\n", period, name, rise[name] }' \
       "$own/counters.${seconds%-*}" "$own/counters.${seconds#*-}" || true

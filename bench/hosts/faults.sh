@@ -64,6 +64,14 @@ fault() {
   esac
 }
 
+# A busy loop on each core takes about half of a full host's time.
+slow_down() {
+  local start=$1 core
+  [[ $role == replica || $role == gateway ]] && ((slow_every > 0 && index % slow_every == slow_every - 1)) || return 0
+  sleep_until $((start - 10))
+  for ((core = 0; core < $(nproc); core++)); do timeout $((duration + 10)) setsid yes >/dev/null & done
+}
+
 begin_fault_log() {
   echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} clock-error-ms=$clock_error_ms"
   for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done

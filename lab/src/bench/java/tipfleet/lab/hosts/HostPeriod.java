@@ -11,10 +11,15 @@ import java.util.TreeMap;
 record HostPeriod(String host, String period, Map<String, Double> rises) {
     static final String SUFFIX = ".counters";
 
-    /** A client or a server of the archive beyond either share may be what limited the run. */
+    /** A client or a server of the archive beyond one of these shares may be what limited the run. */
     private static final double MOST_STOLEN_PERCENT = 15;
 
     private static final double MOST_BUSY_PERCENT = 75;
+
+    /** A virtual network may pass all of a host's packets through one thread, which fills while the other cores are idle. */
+    private static final double MOST_THREAD_PERCENT = 85;
+
+    static final double NANOS_PER_PERCENT = 1e7;
 
     static List<HostPeriod> read(Path file) throws IOException {
         String host = file.getFileName().toString().replace(SUFFIX, "");
@@ -54,9 +59,14 @@ record HostPeriod(String host, String period, Map<String, Double> rises) {
         return 100 - percent("cpu idle") - percent("cpu disk");
     }
 
+    /** The share of a core that the busiest thread of any program took. */
+    double busiestThreadPercent() {
+        return perSecond("busiest thread") / NANOS_PER_PERCENT;
+    }
+
     /** A slow replica or gateway voids nothing, since real fleets have them. */
     boolean voidsTheRun() {
         return (role().equals("client") || role().equals("store"))
-                && (percent("cpu stolen") > MOST_STOLEN_PERCENT || busyPercent() > MOST_BUSY_PERCENT);
+                && (percent("cpu stolen") > MOST_STOLEN_PERCENT || busyPercent() > MOST_BUSY_PERCENT || busiestThreadPercent() > MOST_THREAD_PERCENT);
     }
 }

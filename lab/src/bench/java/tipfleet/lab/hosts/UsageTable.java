@@ -16,7 +16,6 @@ final class UsageTable {
     private static final double LEAST_SHOWN = 0.3;
 
     private static final int BUSIEST_SHOWN = 3;
-    private static final double NANOS_PER_PERCENT = 1e7;
     private static final String SECONDS_SUM = "_seconds_sum";
 
     private final Map<String, List<HostPeriod>> byPeriod;
@@ -57,8 +56,8 @@ final class UsageTable {
                 .forEach(
                         hosts -> hosts.forEach(host -> names.addAll(host.rises().keySet())));
         for (String name : names) {
-            if (name.matches("(thread|queued) .*")) {
-                mean("% of a core: " + name, host -> rate(host, name) / NANOS_PER_PERCENT);
+            if (name.matches("(thread|queued) .*|busiest thread")) {
+                mean("% of a core: " + name, host -> rate(host, name) / HostPeriod.NANOS_PER_PERCENT);
             } else if (name.contains(SECONDS_SUM)) {
                 String count = name.replace(SECONDS_SUM, "_seconds_count");
                 row(

@@ -158,8 +158,8 @@ public final class WhereTimeGoes {
                 usage.stream().filter(HostPeriod::voidsTheRun).toList();
         System.out.printf("%nThe run is %s.%n", voiding.isEmpty() ? "not void" : "void");
         voiding.forEach(host -> System.out.printf(
-                "  %s in %s: %.0f%% busy, %.0f%% stolen%n",
-                host.host(), host.period(), host.busyPercent(), host.percent("cpu stolen")));
+                "  %s in %s: %.0f%% busy, %.0f%% stolen, %.0f%% of a core for one thread%n",
+                host.host(), host.period(), host.busyPercent(), host.percent("cpu stolen"), host.busiestThreadPercent()));
         return !voiding.isEmpty();
     }
 }

@@ -17,6 +17,9 @@ public final class Results {
     private final IntervalStats warmUps = new IntervalStats(0);
     private int clients;
 
+    /** Ranges count from the first planned start, even if every client was late for it. */
+    private long firstStart = Long.MAX_VALUE;
+
     /** Reads files, and the result files anywhere under folders. One that is named twice counts once. */
     public static Results read(List<Path> places) throws IOException {
         var files = new ArrayList<Path>();
@@ -47,6 +50,7 @@ public final class Results {
                     case Line.Format _ -> throw new IllegalArgumentException("a file has one format line");
                     case Line.Start(var second) -> {
                         startSecond = second;
+                        firstStart = Math.min(firstStart, second);
                         clients++;
                     }
                     case Line.Second second when second.second() < startSecond -> warmUps.add(IntervalStats.of(second));
@@ -73,7 +77,7 @@ public final class Results {
         if (seconds.isEmpty()) {
             throw new SetupException("the results hold no second of load after a warm-up");
         }
-        long origin = seconds.firstKey();
+        long origin = Math.min(firstStart, seconds.firstKey());
         var everything = new IntervalStats(origin);
         everything.add(warmUps);
         seconds.values().forEach(everything::add);
