@@ -193,3 +193,8 @@ All three runs of the new path's second build still let parity vouch for abandon
 
 How many requests a second does one real one-core replica carry with none failed, what does it cost with no queries, and where does its core go at the limit?
 The runs above stopped at 1,350, and only real hosts have the cost of packets and stolen time. One cell of 15 replicas is the smallest fleet whose disks hold a year's recent runs.
+
+## The question of three zones, again
+
+With smaller cells, rationed frames, fewer needs, blocks scanned as they settle and returning replicas that feed each other, do 45 replicas carry a zone's loss and both kinds of return against a real bucket's habits, with a tenth of the hosts slow?
+No run on real hosts has had those habits, slow hosts or empty disks, and the fixes for the return were made from counters alone.
