@@ -202,17 +202,18 @@ final class GatewayCommand implements Callable<Integer> {
                     group,
                     hub,
                     System::nanoTime));
-            open.add(
-                    list != null
-                            ? follow(list, gateway::setReplicas)
-                            : new LoadLinks(
-                                    network,
-                                    group.next(),
-                                    seats,
-                                    gateway::requests,
-                                    gateway::stalls,
-                                    () -> gateway.report(ownHost, network.zone()),
-                                    gateway::setStretch));
+            if (list != null) {
+                open.add(follow(list, gateway::setReplicas));
+            }
+            open.add(new LoadLinks(
+                    network,
+                    group.next(),
+                    seats,
+                    gateway::takesShare,
+                    gateway::requests,
+                    gateway::stalls,
+                    () -> gateway.report(ownHost, network.zone()),
+                    gateway::setStretch));
             MergedPolls merged = open.add(new MergedPolls(
                     network, polls, Role.GATEWAY, UUID.randomUUID().toString()));
             open.add(RosterLinks.start(

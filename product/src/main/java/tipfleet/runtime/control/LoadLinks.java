@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ public final class LoadLinks implements AutoCloseable {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final Map<Outbox<GatewayLoad>, LoadStretch> nodes = new LinkedHashMap<>();
     private final @Nullable String zone;
+    private final BooleanSupplier takesShare;
     private final LongSupplier requests;
     private final IntSupplier stalls;
     private final Supplier<@Nullable GatewayReport> reports;
@@ -47,6 +49,7 @@ public final class LoadLinks implements AutoCloseable {
     private @Nullable GatewayReport latest;
 
     /**
+     * @param takesShare whether the gateway should be counted. While it is false nothing is reported, and the nodes forget the gateway
      * @param requests counts all that the gateway has had
      * @param reports is asked once a second, on the loop
      * @param listener runs on the loop, and must not block. The last stretch stands during an outage
@@ -55,11 +58,13 @@ public final class LoadLinks implements AutoCloseable {
             Network network,
             EventLoop loop,
             Seats seats,
+            BooleanSupplier takesShare,
             LongSupplier requests,
             IntSupplier stalls,
             Supplier<@Nullable GatewayReport> reports,
             Consumer<LoadStretch> listener) {
         zone = network.zone();
+        this.takesShare = takesShare;
         this.requests = requests;
         this.stalls = stalls;
         this.reports = reports;
@@ -81,7 +86,9 @@ public final class LoadLinks implements AutoCloseable {
     }
 
     private void tell(Outbox<GatewayLoad> node) {
-        node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), latest));
+        if (takesShare.getAsBoolean()) {
+            node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), latest));
+        }
     }
 
     private void report() {

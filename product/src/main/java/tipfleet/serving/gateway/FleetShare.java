@@ -25,7 +25,12 @@ record FleetShare(
         Set<String> inOtherZones) {
     static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), List.of(0), Set.of(), Set.of());
 
-    /** The same with the replicas that an operator has listed, which are taken to be spread evenly over the cells. */
+    /** The same with links to the replicas that an operator has listed. Those that are not of this share are spares. */
+    FleetShare linkedTo(List<Endpoint> listed) {
+        return new FleetShare(listed, owners, cellParts, cellSizes, leftToOthers, inOtherZones);
+    }
+
+    /** For a list of only a part of the fleet, which is taken to be spread evenly over the cells. */
     FleetShare limitedTo(List<Endpoint> listed) {
         List<Integer> sizes = Collections.nCopies(cellParts.size(), listed.size() / cellParts.size());
         return new FleetShare(listed, owners, cellParts, sizes, Set.of(), inOtherZones);

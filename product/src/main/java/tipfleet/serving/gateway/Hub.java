@@ -48,7 +48,7 @@ public final class Hub implements AutoCloseable {
         this.network = network;
         this.clock = clock;
         forwarder = new Forwarder(new Host(), polls, new SplittableRandom());
-        replicas = new ReplicaSet(network.zone(), () -> forwarder.pool.summary().health(), clock);
+        replicas = new ReplicaSet(network.zone(), forwarder.pool, clock);
         slots = new GatewaySlots(forwarder.requests::sum, clock.getAsLong());
         meeter = meeters.apply(this);
         loop.execute(ShortSlices::forCallingThread);

@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.LoadStretch;
@@ -59,6 +60,21 @@ class ShareTest {
 
         inCells(0, 1).parallelStream().forEach(ScriptedReplica::close);
         assertThat(answeringCells()).isSubsetOf(2, 3);
+    }
+
+    @Test
+    void listOfTheWholeFleetIsDealtLikeTheRosterAndAShortOneIsUsedWhole() {
+        front.gateway.setReplicas(endpointsIn(0, 1, 2, 3));
+        eventually().until(front.gateway::takesShare);
+        eventually().until(() -> answeringCells().equals(Set.of(0)));
+
+        front.gateway.setReplicas(endpointsIn(0, 3));
+        eventually().until(() -> !front.gateway.takesShare());
+        eventually().until(() -> answeringCells().equals(Set.of(0, 3)));
+    }
+
+    private List<Endpoint> endpointsIn(Integer... cells) {
+        return inCells(cells).stream().map(ScriptedReplica::endpoint).toList();
     }
 
     private List<ScriptedReplica> inCells(Integer... cells) {
