@@ -52,6 +52,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             RewindCommand.class,
+            IndexCommand.class,
             MembersCommand.class);
 
     // DefaultSettings reads the value; it is declared here so that every command accepts and describes it.

@@ -67,6 +67,8 @@ record HostPeriod(String host, String period, Map<String, Double> rises) {
     /** A slow replica or gateway voids nothing, since real fleets have them. */
     boolean voidsTheRun() {
         return (role().equals("client") || role().equals("store"))
-                && (percent("cpu stolen") > MOST_STOLEN_PERCENT || busyPercent() > MOST_BUSY_PERCENT || busiestThreadPercent() > MOST_THREAD_PERCENT);
+                && (percent("cpu stolen") > MOST_STOLEN_PERCENT
+                        || busyPercent() > MOST_BUSY_PERCENT
+                        || busiestThreadPercent() > MOST_THREAD_PERCENT);
     }
 }

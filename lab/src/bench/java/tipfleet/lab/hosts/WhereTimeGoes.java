@@ -159,7 +159,11 @@ public final class WhereTimeGoes {
         System.out.printf("%nThe run is %s.%n", voiding.isEmpty() ? "not void" : "void");
         voiding.forEach(host -> System.out.printf(
                 "  %s in %s: %.0f%% busy, %.0f%% stolen, %.0f%% of a core for one thread%n",
-                host.host(), host.period(), host.busyPercent(), host.percent("cpu stolen"), host.busiestThreadPercent()));
+                host.host(),
+                host.period(),
+                host.busyPercent(),
+                host.percent("cpu stolen"),
+                host.busiestThreadPercent()));
         return !voiding.isEmpty();
     }
 }

@@ -46,7 +46,8 @@ class HostsReportTest {
         assertThat(usage("store-3", 10, 20).voidsTheRun()).isTrue();
         assertThat(usage("replica-7", 50, 50).voidsTheRun()).isFalse();
         var oneFullThread = Map.of("seconds", 10.0, "cpu user", 20.0, "cpu idle", 80.0, "busiest thread", 9e9);
-        assertThat(new HostPeriod("client-1", "peak", oneFullThread).voidsTheRun()).isTrue();
+        assertThat(new HostPeriod("client-1", "peak", oneFullThread).voidsTheRun())
+                .isTrue();
     }
 
     @Test

@@ -54,6 +54,11 @@ record AtRoute<T>(Route.Query<T> query, BlockName at) implements Route.Query<T> 
     }
 
     @Override
+    public Answer notIndexed(String message, Bodies bodies) {
+        return query.notIndexed(message, bodies);
+    }
+
+    @Override
     public @Nullable Answer askForLess(Bodies bodies) {
         return query.askForLess(bodies);
     }

@@ -66,6 +66,10 @@ public final class Bodies {
         return beginError(code, message).raw("}}").finish();
     }
 
+    Answer notIndexed(String message) {
+        return new Answer(Status.CONTENT_TOO_LARGE, rejection("not_indexed", message));
+    }
+
     Answer tooSlow(String advice) {
         return new Answer(Status.CONTENT_TOO_LARGE, rejection("too_slow", OutOfTimeException.MESSAGE + "; " + advice));
     }

@@ -7,7 +7,7 @@ import tipfleet.serving.query.Page;
 import tipfleet.serving.query.Placed;
 import tipfleet.storage.ethereum.JsonSpan;
 
-/** A page of one contract's logs. */
+/** A page of logs. */
 record LogsRoute(EventsRead<JsonSpan> read) implements Route.Rest<Page<Placed<JsonSpan>>> {
     /** The ledger's own fields win over published ones of these names. */
     private static final List<String> OWN =

@@ -96,7 +96,7 @@ final class Parameters {
     /** From {@code address}, and {@code topic0} to {@code topic3}. */
     LogPattern logPattern() {
         return LogPattern.of(
-                require("address", text -> AnyOf.of(BlockMember.ADDRESS, List.of(text))),
+                get("address", text -> AnyOf.of(BlockMember.ADDRESS, List.of(text))),
                 place -> getUnlessEmpty("topic" + place, text -> AnyOf.of(1 + place, List.of(text))));
     }
 

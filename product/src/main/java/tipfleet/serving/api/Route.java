@@ -62,6 +62,11 @@ public sealed interface Route {
         /** Runs the read. The position is empty, unless this query's last answer was a {@link Turn}. */
         Answer answer(ChainView chain, String position, Bodies bodies);
 
+        /** The error for a search that needs an index which no retry would bring. */
+        default Answer notIndexed(String message, Bodies bodies) {
+            return bodies.notIndexed(message);
+        }
+
         /** The error for an {@link OutOfTimeException}. Null if a client cannot ask for less. */
         default @Nullable Answer askForLess(Bodies bodies) {
             return read() instanceof PageRead<?> ? bodies.tooSlow("ask for a lower limit, or fewer heights") : null;

@@ -49,6 +49,11 @@ record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
     }
 
     @Override
+    public Answer notIndexed(String message, Bodies bodies) {
+        return Envelopes.error(message);
+    }
+
+    @Override
     public Answer askForLess(Bodies bodies) {
         return Envelopes.error(SMALLER + OutOfTimeException.MESSAGE);
     }

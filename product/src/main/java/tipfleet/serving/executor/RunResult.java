@@ -66,8 +66,15 @@ sealed interface RunResult {
     private static RunResult inTime(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
         try {
             return run(call, at, source, bodies);
-        } catch (NotIndexedException _) {
-            return new Failed(Refusals.INDEXING);
+        } catch (NotIndexedException e) {
+            return e.topicsLackTo != null && call.route() instanceof Route.Query<?> query
+                    ? new Answered(
+                            null,
+                            query.notIndexed(
+                                    "the topics of blocks up to " + e.topicsLackTo
+                                            + " are not indexed; give an address, or ask only for later blocks",
+                                    bodies))
+                    : new Failed(Refusals.INDEXING);
         } catch (OutOfTimeException _) {
             Answer error = call.route() instanceof Route.Query<?> query ? query.askForLess(bodies) : null;
             return error == null ? new Failed(Refusals.TOO_SLOW) : new Answered(null, error);

@@ -20,6 +20,7 @@ import tipfleet.serving.query.BlockId.ByHash;
 import tipfleet.serving.query.BlockId.ByHeight;
 import tipfleet.serving.query.BlockId.Tag;
 import tipfleet.storage.blockfile.BlockMember;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.ScanRange;
@@ -56,6 +57,7 @@ public final class ChainView {
     private long transactionsRead;
     private long bytesRead;
     private boolean lackedIndex;
+    private boolean lackedTopics;
     private @Nullable LastMember lastMember;
 
     /**
@@ -118,6 +120,7 @@ public final class ChainView {
         transactionsRead += other.transactionsRead;
         bytesRead += other.bytesRead;
         lackedIndex |= other.lackedIndex;
+        lackedTopics |= other.lackedTopics;
     }
 
     /** The newest block that a read may see. An answer names {@link #servedTip} instead. */
@@ -304,11 +307,17 @@ public final class ChainView {
         }
     }
 
-    /** Whether an {@link EventSearch} may span those heights. If not, the request has {@link #lackedIndex}. */
-    public boolean indexesEvents(ScanRange range) {
-        boolean covered = snapshot.covers(Indexes.EVENTS, range);
+    /** Whether an {@link EventSearch} for such a key may span those heights. If not, the request has {@link #lackedIndex}. */
+    public boolean indexes(EventKey key, ScanRange range) {
+        boolean covered = snapshot.covers(Indexes.of(key), range);
         lackedIndex |= !covered;
+        lackedTopics |= !covered && key.isBareTopic();
         return covered;
+    }
+
+    /** Whether it has {@link #lackedIndex} of topics, which may never be filled in. */
+    public boolean lackedTopics() {
+        return lackedTopics;
     }
 
     /** Whether it may have read more than a replica with the whole index would, so that reaching a limit is no fact of the tip. */

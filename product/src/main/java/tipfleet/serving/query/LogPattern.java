@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
@@ -23,15 +24,15 @@ import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
- * Which logs are wanted. Only one that names addresses has {@link #keys}.
+ * Which logs are wanted. Only one that names addresses or topics has {@link #keys}.
  *
  * @param topics what each topic must be, by position
  */
 public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPattern<JsonSpan> {
     private static final int MOST_KEYS = 1_000;
 
-    /** The function gives each place's condition, or null. A log needs no topic beyond the last that has one. */
-    public static LogPattern of(AnyOf addresses, IntFunction<@Nullable AnyOf> topicAt) {
+    /** The function gives each place's condition, or null. A log needs no topic beyond the last that has one. Some condition is required. */
+    public static LogPattern of(@Nullable AnyOf addresses, IntFunction<@Nullable AnyOf> topicAt) {
         List<AnyOf> topics = new ArrayList<>();
         for (int place = BlockMember.MOST_TOPICS - 1; place >= 0; place--) {
             AnyOf topic = topicAt.apply(place);
@@ -39,12 +40,18 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
                 topics.addFirst(topic == null ? AnyOf.ANYTHING : topic);
             }
         }
-        return new LogPattern(addresses, topics);
+        if (addresses == null && topics.isEmpty()) {
+            throw new IllegalArgumentException("address: give it, or a topic");
+        }
+        return new LogPattern(Objects.requireNonNullElse(addresses, AnyOf.ANYTHING), topics);
     }
 
     /** A later topic is mostly a party or an id, and so rarer than the first, which names the event. */
     @Override
     public List<EventKey> keys() {
+        if (addresses.isAnything()) {
+            return bareKeys();
+        }
         List<Address> contracts =
                 addresses.keys().stream().map(key -> Topics.address(key.term())).toList();
         for (int i = topics.size() - 1; i >= 0; i--) {
@@ -57,6 +64,21 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
             }
         }
         return addresses.keys();
+    }
+
+    /** The alternatives of the last topic that has any, whatever the contract. */
+    public List<EventKey> bareKeys() {
+        return topics.reversed().stream()
+                .filter(topic -> !topic.isAnything())
+                .findFirst()
+                .orElse(AnyOf.ANYTHING)
+                .keys();
+    }
+
+    /** Whether it pairs so many contracts with a party's or an id's alternatives, that {@link #keys} falls back on a commoner condition. */
+    public boolean hasTooManyPairs() {
+        return topics.stream().skip(1).anyMatch(topic -> !topic.isAnything())
+                && bareKeys().size() * addresses.values.size() > MOST_KEYS;
     }
 
     @Override

@@ -62,6 +62,11 @@ final class HistoryMetrics {
                 () -> (double) store.upkeep().unindexedBlocks());
         Metrics.gauge(
                 registry,
+                "tipfleet_history_unindexed_topic_blocks",
+                "Sealed blocks whose topics are not indexed, which `tipfleet index` starts.",
+                () -> (double) store.upkeep().unindexedTopicBlocks());
+        Metrics.gauge(
+                registry,
                 "tipfleet_history_unprotected_blocks",
                 "Sealed blocks that are not yet known to have parity in the archive.",
                 () -> (double) store.upkeep().unprotectedBlocks());

@@ -11,15 +11,16 @@ import tipfleet.serving.query.ReadLimitException;
 import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.storage.run.ScanRange;
+import tipfleet.storage.store.NotIndexedException;
 import tipfleet.storage.store.StoredTransaction;
 
-/** Writes the logs of some contracts over any range, which it finds through the index. */
+/** Writes the logs of some contracts or topics over any range, which it finds through the index. */
 final class IndexedLogSearch {
     /** For a range that is too long to scan. A transaction that the index gives in vain counts as one result. */
     private static final int MOST_RESULTS = 10_000;
 
     private static final int MOST_MISSES = 2_000;
-    private static final int CLOSING_BYTES = 2;
+    static final int CLOSING_BYTES = 2;
 
     private final LogPattern pattern;
     private final ChainView chain;
@@ -48,12 +49,12 @@ final class IndexedLogSearch {
     }
 
     /** Returns false, with nothing written, if the range is short enough to scan and the index has been of little use. */
-    boolean run() {
+    boolean run(List<EventKey> keys) {
         int start = results.json.length();
         if (range.bottom() < chain.firstHeight()) {
             throw RpcException.pruned(chain);
         }
-        List<EventKey> keys = pattern.keys();
+
         // A key costs about what a scanned block does. It never counts for more than the scan would.
         chain.countScannedBlocks(Math.min(keys.size() - 1, range.top() - range.bottom()) + 1);
         EventSearch search = new EventSearch(chain, keys, range);
@@ -62,7 +63,11 @@ final class IndexedLogSearch {
         } catch (RpcException | ReadLimitException e) {
             // A short range with more misses would be scanned, which may read too much.
             long end = height - range.bottom() <= LogSearch.MAX_RANGE ? usefulHeight : height;
-            throw new RpcException(TOO_LARGE, e.getMessage() + ". " + advice(range.bottom(), end));
+            throw tooLarge(e, range.bottom(), end);
+        } catch (NotIndexedException e) {
+            throw e.topicsLackTo == null
+                    ? e
+                    : new UnindexedTopicsException(advice(range.bottom(), range.bottom() + LogSearch.MAX_RANGE));
         } catch (OutOfTimeException e) {
             throw new OutOfTimeException(advice(range.bottom(), Math.min(usefulHeight, earlyHeight)));
         }
@@ -70,6 +75,11 @@ final class IndexedLogSearch {
             results.json.truncate(start);
         }
         return !isInVain();
+    }
+
+    /** The error for a limit that the heights from one to below the other would have kept to. */
+    static RpcException tooLarge(RuntimeException limit, long from, long end) {
+        return new RpcException(TOO_LARGE, limit.getMessage() + ". " + advice(from, end));
     }
 
     /** Names the heights from one to below the other, or else the first alone. These are Infura's words, which indexers parse. */
@@ -106,7 +116,7 @@ final class IndexedLogSearch {
             chain.countRead(stored);
         }
         if (found + misses > MOST_RESULTS && !isShort()) {
-            throw new RpcException(TOO_LARGE, "query returned more than " + MOST_RESULTS + " results");
+            throw new RpcException(TOO_LARGE, LogSearch.TOO_MANY + MOST_RESULTS + " results");
         }
         return !isInVain();
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -26,6 +27,8 @@ import tipfleet.serving.rpc.Request.Malformed;
 
 /** Answers {@code POST /rpc}. It keeps no state and has no settings, so two replicas cannot differ. */
 public final class JsonRpc implements RpcHandler {
+    private static final String FEWER_CALLS = "Send fewer calls at once";
+
     /** For a later part which meets a transaction that is too large. */
     private static final Reply UNFINISHED = new Reply(Status.CONFLICT.code, true, new byte[0]);
 
@@ -55,15 +58,20 @@ public final class JsonRpc implements RpcHandler {
                     true,
                     Turn.end(replies.results.json, ended.next.toString(), true).toBytes());
         } catch (OutOfTimeException e) {
-            boolean alone = request.entries().size() == 1;
-            if (alone && e.advice == null) {
+            if (request.entries().size() == 1 && e.advice == null) {
                 throw e;
             }
-            var error = new RpcException(
-                    RpcException.Code.TOO_LARGE,
-                    OutOfTimeException.MESSAGE + ". " + (alone ? e.advice : "Send fewer calls at once"));
-            return new Reply(Status.OK.code, false, failAll(request, alone ? LogSearch.reworded(error) : error));
+            return askForLess(request, OutOfTimeException.MESSAGE, e.advice);
+        } catch (UnindexedTopicsException e) {
+            return askForLess(request, e.getMessage(), e.advice);
         }
+    }
+
+    /** Fails every call, and names no block. The advice is for a search that has the request to itself. */
+    private static Reply askForLess(Request request, @Nullable String reason, @Nullable String advice) {
+        boolean alone = request.entries().size() == 1;
+        var error = new RpcException(RpcException.Code.TOO_LARGE, reason + ". " + (alone ? advice : FEWER_CALLS));
+        return new Reply(Status.OK.code, false, failAll(request, alone ? LogSearch.reworded(error) : error));
     }
 
     private static Function<Call, RpcQuery<?>> parser(Request request, String position) {
@@ -110,7 +118,9 @@ public final class JsonRpc implements RpcHandler {
         // meanwhile.
         boolean provisional = chain.lackedIndex() && replies.hasExceededLimit();
         if (provisional && entries.size() > 1) {
-            throw new RefusalException(Refusals.INDEXING);
+            throw chain.lackedTopics()
+                    ? new UnindexedTopicsException(FEWER_CALLS)
+                    : new RefusalException(Refusals.INDEXING);
         }
         byte[] bytes = replies.finish();
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock && !provisional, bytes);

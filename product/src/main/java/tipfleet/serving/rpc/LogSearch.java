@@ -5,17 +5,22 @@ import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.ChainView;
+import tipfleet.serving.query.LogPattern;
 import tipfleet.serving.query.LogRangeRead;
 import tipfleet.serving.query.OutOfTimeException;
+import tipfleet.serving.query.ReadLimitException;
+import tipfleet.storage.blockfile.EventKey;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -31,6 +36,11 @@ final class LogSearch {
 
     /** Indexers such as Ponder split their range on these words, and give up on any others. */
     private static final String TOO_WIDE = "block range too large: ";
+
+    /** Subsquid splits its range only on one of these two. */
+    static final String TOO_MANY = "query returned more than ";
+
+    private static final String TOO_BIG = "response is too big: ";
 
     private final LogFilter filter;
     private final ChainView chain;
@@ -48,7 +58,10 @@ final class LogSearch {
 
     /** The same error, in the words for a search if it is about size. */
     static RpcException reworded(RpcException error) {
-        return error.code == TOO_LARGE ? new RpcException(TOO_LARGE, TOO_WIDE + error.getMessage()) : error;
+        String why = String.valueOf(error.getMessage()).replace(ResultBuffer.TOO_LARGE_WORDS, "");
+        return error.code == TOO_LARGE
+                ? new RpcException(TOO_LARGE, TOO_WIDE + (why.startsWith(TOO_MANY) ? "" : TOO_BIG) + why)
+                : error;
     }
 
     static RpcQuery<?> query(LogFilter filter) {
@@ -105,15 +118,15 @@ final class LogSearch {
             throw new RpcException(INVALID_PARAMS, "invalid block range params");
         }
         ScanRange range = ScanRange.up(from, to, ScanRange.MOST_ENTRIES);
-        if (from < to
-                && !filter.pattern().addresses().isAnything()
-                && chain.hasLevel(FeatureLevel.ONE)
-                && (to - from >= MAX_RANGE || chain.indexesEvents(range))
-                && new IndexedLogSearch(filter.pattern(), chain, results, range).run()) {
+        List<EventKey> keys = from < to ? keys(range) : List.of();
+        if (!keys.isEmpty() && new IndexedLogSearch(filter.pattern(), chain, results, range).run(keys)) {
             return;
         }
         if (to - from >= MAX_RANGE) {
-            throw new RpcException(INVALID_PARAMS, TOO_WIDE + "at most " + MAX_RANGE + " blocks");
+            throw new RpcException(
+                    INVALID_PARAMS,
+                    TOO_WIDE + TOO_BIG + "at most " + MAX_RANGE + " blocks. "
+                            + IndexedLogSearch.advice(from, from + MAX_RANGE));
         }
         chain.countScannedBlocks(to - from + 1);
         // Counted back from the end, since a height may be too near 2^63 to add to.
@@ -121,14 +134,31 @@ final class LogSearch {
             long first = to - left;
             chain.prefetchMembers(first, first + Math.min(left, 2 * STRETCH_BLOCKS - 1));
             try {
-                searchStretch(first, first + Math.min(left, STRETCH_BLOCKS - 1), from == to);
+                searchStretch(first, first + Math.min(left, STRETCH_BLOCKS - 1), from, from == to);
             } catch (OutOfTimeException e) {
                 throw from == to ? e : new OutOfTimeException(IndexedLogSearch.advice(from, from + (first - from) / 2));
             }
         }
     }
 
-    private void searchStretch(long from, long to, boolean only) {
+    /** The keys by which to search the indexes, or none if the blocks must be scanned. A range that is too long to scan can only try them. */
+    private List<EventKey> keys(ScanRange range) {
+        LogPattern pattern = filter.pattern();
+        boolean isLong = range.top() - range.bottom() >= MAX_RANGE;
+        boolean anyContract = pattern.addresses().isAnything();
+        List<EventKey> bare =
+                chain.hasLevel(FeatureLevel.THREE) && (anyContract || (!isLong && pattern.hasTooManyPairs()))
+                        ? pattern.bareKeys()
+                        : List.of();
+        List<EventKey> paired = chain.hasLevel(FeatureLevel.ONE) && !anyContract ? pattern.keys() : List.of();
+        return Stream.of(bare, paired)
+                .filter(keys -> !keys.isEmpty() && (isLong || chain.indexes(keys.getFirst(), range)))
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** @param lowest the first height of the whole search */
+    private void searchStretch(long from, long to, long lowest, boolean only) {
         SpeculativeStep.each(
                 LongStream.rangeClosed(from, to).boxed().toList(),
                 chain,
@@ -136,8 +166,15 @@ final class LogSearch {
                 (height, speculation) -> new LogSearch(filter, speculation.chain, speculation.results, scan)
                         .search(blockAt(height), false),
                 (height, speculation) -> {
-                    if (speculation == null || !speculation.tryAddTo(chain, results, true)) {
-                        search(blockAt(height), only);
+                    try {
+                        if (speculation == null || !speculation.tryAddTo(chain, results, true)) {
+                            search(blockAt(height), only);
+                        }
+                        results.requireRoom(only ? 0 : IndexedLogSearch.CLOSING_BYTES);
+                    } catch (RpcException | ReadLimitException e) {
+                        throw only || (e instanceof RpcException error && error.code != TOO_LARGE)
+                                ? e
+                                : IndexedLogSearch.tooLarge(e, lowest, height);
                     }
                 });
     }

@@ -14,6 +14,9 @@ final class ResultBuffer {
     /** A call that has the request to itself may fetch any one transaction, whose data can take 32 MiB as hex. */
     static final int MAX_LONE_TRANSACTION_BYTES = 48 << 20;
 
+    /** Geth's words. */
+    static final String TOO_LARGE_WORDS = "response too large: ";
+
     final JsonOut json = new JsonOut();
 
     private int limitBytes = MAX_BYTES;
@@ -35,7 +38,7 @@ final class ResultBuffer {
         if (!hasRoom(bytes)) {
             throw new RpcException(
                     TOO_LARGE,
-                    "response too large: over " + (limitBytes >> 20)
+                    TOO_LARGE_WORDS + "over " + (limitBytes >> 20)
                             + " MiB; ask for less at once, or for one block in a request of its own");
         }
     }

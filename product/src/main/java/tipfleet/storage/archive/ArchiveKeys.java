@@ -15,6 +15,9 @@ public final class ArchiveKeys {
     /** An operator's tool makes it. While it exists, no run or catalog is deleted. */
     public static final String HOLD = "hold";
 
+    /** {@code tipfleet index} makes it. While it exists, the replicas index the topics of old blocks. */
+    public static final String INDEX_TOPICS = "indexing/1/TOPICS";
+
     /** A second copy of a backup's only record. */
     public static final String SPARE_RECORD = "spare-record";
 

@@ -2,9 +2,10 @@ package tipfleet.storage.blockjson;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import tipfleet.protocol.ledger.Bytes;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,68 +18,121 @@ import tools.jackson.core.io.JsonStringEncoder;
  * <p>Finished values are kept as bytes: a tree of nodes could take fifty times the memory of its text.
  */
 final class CanonicalJson {
-    private CanonicalJson() {}
+    private static final int USUAL_BYTES = 2048;
+
+    /** Where one member's name, colon and value have been written. */
+    private record Member(String name, int start, int end) {}
+
+    private final JsonParser json;
+    private byte[] out = new byte[USUAL_BYTES];
+    private int size;
+
+    private CanonicalJson(JsonParser json) {
+        this.json = json;
+    }
 
     /** Consumes the object that the parser is at. */
     static Bytes object(JsonParser json) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        writeObject(json, out, 1);
-        return Bytes.wrap(out.toByteArray());
+        CanonicalJson writer = new CanonicalJson(json);
+        writer.writeObject(1);
+        return Bytes.wrap(Arrays.copyOf(writer.out, writer.size));
     }
 
-    private static void write(JsonParser json, ByteArrayOutputStream out, int depth) {
+    /** Whether a string has that character as one byte, with no escape. */
+    static boolean isPlain(int character) {
+        return character >= ' ' && character < 128 && character != '"' && character != '\\';
+    }
+
+    private void writeValue(int depth) {
         if (depth > BlockJson.MAX_DEPTH && json.currentToken().isStructStart()) {
             throw new IllegalArgumentException("the nesting depth is over " + BlockJson.MAX_DEPTH);
         }
         switch (json.currentToken()) {
-            case START_OBJECT -> writeObject(json, out, depth);
-            case START_ARRAY -> writeArray(json, out, depth);
-            case VALUE_STRING -> writeString(json.getString(), out);
-            default -> out.writeBytes(json.getString().getBytes(UTF_8));
+            case START_OBJECT -> writeObject(depth);
+            case START_ARRAY -> writeArray(depth);
+            case VALUE_STRING -> writeString(json.getString());
+            default -> write(json.getString().getBytes(UTF_8));
         }
-        if (out.size() > BlockJson.MAX_MEMBER_BYTES) {
+        if (size > BlockJson.MAX_MEMBER_BYTES) {
             throw new IllegalArgumentException("the ethereum member is over " + BlockJson.MAX_MEMBER_BYTES + " bytes");
         }
     }
 
-    private static void writeObject(JsonParser json, ByteArrayOutputStream out, int depth) {
-        Map<String, ByteArrayOutputStream> sorted = new TreeMap<>();
+    /** Members are written as they come, and moved only if that was out of order. */
+    private void writeObject(int depth) {
         Members members = new Members(json);
+        List<Member> written = new ArrayList<>();
+        boolean inOrder = true;
+        write('{');
         for (String name = members.next(); name != null; name = members.next()) {
-            ByteArrayOutputStream member = new ByteArrayOutputStream();
-            writeString(name, member);
-            member.write(':');
-            write(json, member, depth + 1);
-            sorted.put(name, member);
-        }
-        out.write('{');
-        int written = 0;
-        for (ByteArrayOutputStream member : sorted.values()) {
-            if (written++ > 0) {
-                out.write(',');
+            if (!written.isEmpty()) {
+                inOrder &= written.getLast().name().compareTo(name) < 0;
+                write(',');
             }
-            out.writeBytes(member.toByteArray());
+            int start = size;
+            writeString(name);
+            write(':');
+            writeValue(depth + 1);
+            written.add(new Member(name, start, size));
         }
-        out.write('}');
+        if (!inOrder) {
+            sort(written);
+        }
+        write('}');
     }
 
-    private static void writeArray(JsonParser json, ByteArrayOutputStream out, int depth) {
-        out.write('[');
+    private void sort(List<Member> members) {
+        int first = members.getFirst().start();
+        byte[] unsorted = Arrays.copyOfRange(out, first, size);
+        members.sort(Comparator.comparing(Member::name));
+        int at = first;
+        for (Member member : members) {
+            if (at > first) {
+                out[at++] = ',';
+            }
+            System.arraycopy(unsorted, member.start() - first, out, at, member.end() - member.start());
+            at += member.end() - member.start();
+        }
+    }
+
+    private void writeArray(int depth) {
+        write('[');
         for (int i = 0; json.nextToken() != JsonToken.END_ARRAY; i++) {
             if (i > 0) {
-                out.write(',');
+                write(',');
             }
-            write(json, out, depth + 1);
+            writeValue(depth + 1);
         }
-        out.write(']');
+        write(']');
     }
 
-    private static void writeString(String text, ByteArrayOutputStream out) {
-        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+    private void writeString(String text) {
+        boolean plain = true;
+        for (int i = 0; i < text.length() && plain; i++) {
+            plain = isPlain(text.charAt(i));
+        }
+        if (!plain && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
             throw new IllegalArgumentException("the text has half of a surrogate pair");
         }
-        out.write('"');
-        out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(text));
-        out.write('"');
+        write('"');
+        write(plain ? text.getBytes(UTF_8) : JsonStringEncoder.getInstance().quoteAsUTF8(text));
+        write('"');
+    }
+
+    private void write(char ascii) {
+        reserve(1);
+        out[size++] = (byte) ascii;
+    }
+
+    private void write(byte[] bytes) {
+        reserve(bytes.length);
+        System.arraycopy(bytes, 0, out, size, bytes.length);
+        size += bytes.length;
+    }
+
+    private void reserve(int bytes) {
+        if (out.length - size < bytes) {
+            out = Arrays.copyOf(out, Math.max(2 * out.length, size + bytes));
+        }
     }
 }

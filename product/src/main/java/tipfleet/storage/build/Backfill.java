@@ -13,6 +13,8 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.cache.SealedBlocks;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.FleetStanding;
@@ -50,6 +52,9 @@ public final class Backfill {
     /** A replica is given one patience for each so many bytes of blocks: 5 MB a second. */
     private static final long BYTES_PER_PATIENCE = 50_000_000;
 
+    /** A fleet may wait for ever for an order to index topics, and every replica looks for one. */
+    private static final int PATIENCES_PER_LOOK = 3;
+
     private record Piece(Segment segment, List<SizedRun> runs) {
         SortedRun first() {
             return runs.getFirst().run();
@@ -62,6 +67,7 @@ public final class Backfill {
     private final ArchivedCatalogs catalogs;
     private final FleetStanding standing;
     private final PartFiles files;
+    private final ObjectStore archive;
     private final HistoryTiming timing;
     private final HistoryPressure pressure;
     private final DutyCycle pace = new DutyCycle(() -> false);
@@ -71,6 +77,9 @@ public final class Backfill {
     /** When the first piece became the first. */
     private long sinceNanos;
 
+    private boolean topicsOrdered;
+    private long nextLookNanos;
+
     public Backfill(
             RunPolicy policy,
             SealedBlocks blocks,
@@ -78,8 +87,11 @@ public final class Backfill {
             ArchivedCatalogs catalogs,
             FleetStanding standing,
             PartFiles files,
+            ObjectStore archive,
             HistoryTiming timing,
             HistoryPressure pressure) {
+        this.archive = archive;
+        nextLookNanos = timing.clock().getAsLong();
         this.policy = policy;
         this.blocks = blocks;
         this.archived = archived;
@@ -94,7 +106,11 @@ public final class Backfill {
     /** Takes one step. It reads only blocks of the catalog that the store has adopted. */
     public TaskStep step(Catalog adopted, Duties duties) throws IOException {
         Catalog newest = catalogs.newest();
-        List<Index> added = policy.indexes().at(catalogs.level()).added();
+        List<Index> added =
+                new ArrayList<>(policy.indexes().at(catalogs.level()).added());
+        if (added.contains(Indexes.TOPICS) && (Gap.of(Indexes.TOPICS, newest).isEmpty() || !areTopicsOrdered())) {
+            added.remove(Indexes.TOPICS);
+        }
         Gap gap = added.stream()
                 .flatMap(kind -> Gap.of(kind, newest).stream())
                 .min(Comparator.comparingLong(Gap::first))
@@ -122,6 +138,16 @@ public final class Backfill {
             sealReady(newest);
         }
         return TaskStep.WORKED;
+    }
+
+    /** Indexing a year's topics takes about 1,500 core-hours and only adds a kind of search, so an operator decides on it. */
+    private boolean areTopicsOrdered() throws IOException {
+        if (now() - nextLookNanos >= 0) {
+            nextLookNanos = now() + PATIENCES_PER_LOOK * timing.patience().toNanos();
+            topicsOrdered =
+                    archive.stat(ArchiveKeys.INDEX_TOPICS, ArchivedRuns.TIMEOUT).isPresent();
+        }
+        return topicsOrdered;
     }
 
     private void plan(Gap gap, RunPolicy cutting, Shards shards, Duties duties) throws IOException {

@@ -92,7 +92,7 @@ public final class HistoryJobs {
         merger = new RunMerger(
                 policy, local, archived, catalogs, files, standing, timing, history.adopted, budget, history.pressure);
         refiller = new Refiller(local, files, retention, budget, timing, merger, refillPace, history.pressure);
-        backfill = new Backfill(policy, sealed, archived, catalogs, standing, files, timing, history.pressure);
+        backfill = new Backfill(policy, sealed, archived, catalogs, standing, files, archive, timing, history.pressure);
         PartRebuilder rebuilder =
                 new PartRebuilder(policy, sealed, () -> new ArchivedLog(archive, standing.chain()), files, timing);
         partRepairs = new PartRepairs(archive, archived, catalogs, timing);

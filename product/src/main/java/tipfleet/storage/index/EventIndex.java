@@ -36,6 +36,7 @@ final class EventIndex extends Index {
     @Override
     public long estimateBytes(Totals blocks, boolean whole) {
         // A header does not tell how many logs its block has. Bytes beyond those of plain transactions are mostly logs.
-        return blocks.bytes() / 32 + Math.max(0, blocks.bytes() - 500 * blocks.transactions()) / 8;
+        long logBytes = Math.max(0, blocks.bytes() - 500 * blocks.transactions());
+        return bareTopics ? logBytes / 24 : blocks.bytes() / 32 + logBytes / 8;
     }
 }

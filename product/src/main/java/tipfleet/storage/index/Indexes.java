@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.FeatureLevel;
+import tipfleet.storage.blockfile.EventKey;
 
 /** The indexes that a store cuts, merges and searches. */
 public record Indexes(List<Index> all) {
@@ -14,6 +15,7 @@ public record Indexes(List<Index> all) {
     public static final Index STATES = new StateIndex("STATES", 4, MergeRule.ALL, DiskRank.SPARE);
 
     public static final Index EVENTS = new EventIndex("EVENTS", 20, false);
+    public static final Index TOPICS = new EventIndex("TOPICS", 24, true);
     public static final Index ASSETS = new AssetIndex();
     public static final Index TOTALS = new CountIndex("TOTALS", 23, true);
 
@@ -24,7 +26,8 @@ public record Indexes(List<Index> all) {
     private static final Indexes BASE = new Indexes(List.of(BLOCKS, BALANCES, TRANSACTIONS, HISTORY, STATES));
 
     /** Those of this release. Add a new one here, by {@link #with}. */
-    public static final Indexes STANDARD = BASE.with(EVENTS).with(ASSETS).with(TOTALS);
+    public static final Indexes STANDARD =
+            BASE.with(EVENTS).with(ASSETS).with(TOTALS).with(TOPICS);
 
     public Indexes {
         all = List.copyOf(all);
@@ -43,8 +46,14 @@ public record Indexes(List<Index> all) {
         return level == FeatureLevel.BASE
                 ? BASE
                 : new Indexes(all.stream()
+                        .filter(index -> level >= FeatureLevel.THREE || !index.equals(TOPICS))
                         .map(index -> index.equals(TOTALS) ? countsAt(level) : index)
                         .toList());
+    }
+
+    /** The index whose runs have that key. */
+    public static Index of(EventKey key) {
+        return key.isBareTopic() ? TOPICS : EVENTS;
     }
 
     /** The index that has the lengths of histories at that level. */

@@ -129,7 +129,7 @@ public final class SegmentCutter {
 
     /** Logs and transfers may be none of a block or most of it, so their entries are measured in the largest. */
     private long runBytes(Index kind) throws IOException {
-        if (!kind.equals(Indexes.EVENTS) && !kind.equals(Indexes.ASSETS)) {
+        if (!List.of(Indexes.EVENTS, Indexes.TOPICS, Indexes.ASSETS).contains(kind)) {
             boolean keepsWhole = whole && kind.isSharded() && kind.mergeRule() != MergeRule.REDUCED;
             long pointerBytes = segment.bytes() / BLOCK_BYTES_PER_ENTRY_BYTE;
             // A transaction has one hash, and as a rule two parties.

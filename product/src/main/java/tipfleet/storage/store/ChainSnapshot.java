@@ -377,7 +377,7 @@ final class ChainSnapshot implements Snapshot {
         List<RunEntry> found = new ArrayList<>();
         sealed.scans()
                 .scan(
-                        Indexes.EVENTS,
+                        Indexes.of(key),
                         key.digest(),
                         range.within(bottom(), header.height()),
                         sealedTop(),

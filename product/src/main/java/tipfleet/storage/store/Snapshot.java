@@ -149,7 +149,7 @@ public interface Snapshot extends AutoCloseable {
 
     /** A {@link #scan} for the key's postings. */
     default List<RunEntry> postings(EventKey key, ScanRange range) {
-        return scan(Indexes.EVENTS, key.digest(), range);
+        return scan(Indexes.of(key), key.digest(), range);
     }
 
     /** A {@link #scan} of the account's transfers, which may leave out the transactions whose published fields name it. */

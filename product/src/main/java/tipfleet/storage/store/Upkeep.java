@@ -133,10 +133,16 @@ public final class Upkeep {
         archiver.allowSkip(settledCount);
     }
 
-    /** The most sealed heights that any one index does not cover yet. */
+    /** The sealed heights whose topics are not indexed, which waits for an operator. */
+    public long unindexedTopicBlocks() {
+        return Gap.heights(Indexes.TOPICS, keeper.window().catalog());
+    }
+
+    /** The most sealed heights that any other index does not cover yet. */
     public long unindexedBlocks() {
         Catalog catalog = keeper.window().catalog();
         return Indexes.STANDARD.added().stream()
+                .filter(kind -> !kind.equals(Indexes.TOPICS))
                 .mapToLong(kind -> Gap.heights(kind, catalog))
                 .max()
                 .orElse(0);

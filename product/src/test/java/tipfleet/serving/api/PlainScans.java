@@ -30,7 +30,7 @@ public final class PlainScans {
     }
 
     private static Stream<RunEntry> entries(Block block, Index index, Bytes key) {
-        if (index.equals(Indexes.EVENTS)) {
+        if (index.equals(Indexes.EVENTS) || index.equals(Indexes.TOPICS)) {
             // The index may name too many transactions, so this names them all.
             int[] all = IntStream.range(0, block.transactions().size()).toArray();
             return all.length == 0

@@ -22,10 +22,12 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.query.ChainView;
+import tipfleet.storage.run.Gap;
 import tools.jackson.databind.JsonNode;
 
 class LogsTest {
@@ -230,6 +232,53 @@ class LogsTest {
                 .endsWith("Try with this block range [0x64, 0x838]");
         assertThat(rpc.result("eth_getLogs", search.replace("}", ",'toBlock':'0x838'}")))
                 .hasSize(8_002);
+    }
+
+    @Test
+    void aTopicIsSearchedOverAnyRangeWithNoAddress() {
+        assertThat(rpc.addEmpty(LogSearch.MAX_RANGE)
+                        .result("eth_getLogs", expand("{'fromBlock':'earliest','topics':[null,'$Y']}"))
+                        .findValuesAsString("data"))
+                .containsExactly("0x01", "0x04");
+    }
+
+    @Test
+    void aLongSearchOfTopicsThatAreNotIndexedNamesNoBlockButARangeThatWorks() {
+        rpc.addEmpty(LogSearch.MAX_RANGE).withoutTopics = new Gap(102, 110);
+        String search = expand("{'fromBlock':'earliest','topics':[null,'$Y']}");
+        String call = request("eth_getLogs", search);
+
+        assertThat(List.of(call, "[" + call + "," + request("eth_blockNumber", "") + "]"))
+                .map(rpc::post)
+                .allMatch(reply -> reply.status() == 200 && !reply.namesBlock())
+                .noneMatch(reply -> RpcFixture.JSON.readTree(reply.body()).findValue("result") != null);
+        assertThat(rpc.reply(call).at("/error/message").stringValue())
+                .contains("not indexed")
+                .endsWith("[0x64, 0x833]");
+        assertThat(rpc.result("eth_getLogs", search.replace("]}", "],'toBlock':'0x833'}")))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ",'address':'$A'", ",'topics':['$X']"})
+    void everyErrorAboutASearchsSizeHasSubsquidsWordsAndARangeThatWorks(String condition) {
+        Transaction large = withLogs(
+                4, "{'address':'$A','topics':['$X'],'data':'0x" + "0".repeat(ResultBuffer.MAX_BYTES / 2) + "'}");
+        rpc.add("{}", List.of(large)).add("{}", List.of(large));
+        String search = expand("{'fromBlock':'0x64'" + condition + "}");
+
+        assertThat(rpc.reply(request("eth_getLogs", search))
+                        .at("/error/message")
+                        .stringValue())
+                .startsWith("block range too large: response is too big")
+                .endsWith("[0x64, 0x67]");
+        assertThat(rpc.result("eth_getLogs", search.replace("'0x64'", "'0x64','toBlock':'0x67'")))
+                .isNotEmpty();
+        assertThat(rpc.addEmpty(LogSearch.MAX_RANGE)
+                        .reply(request("eth_getLogs", search))
+                        .at("/error/message")
+                        .stringValue())
+                .contains("response is too big", "Try with this block range [0x64, ");
     }
 
     @Test

@@ -14,13 +14,17 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.api.PlainScans;
 import tipfleet.storage.index.Index;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.Gap;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
+import tipfleet.storage.store.NotIndexedException;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
 /** One chain of blocks, searched from end to end. Their {@code ethereum} members are in stored form. */
-record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer beforeRead) implements Snapshot {
+record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer beforeRead, Gap withoutTopics)
+        implements Snapshot {
     @Override
     public long firstHeight() {
         return chain.getFirst().height();
@@ -105,7 +109,15 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads, LongConsumer befor
 
     @Override
     public List<RunEntry> scan(Index index, Bytes key, ScanRange range) {
+        if (!covers(index, range)) {
+            throw new NotIndexedException(index, withoutTopics);
+        }
         return PlainScans.scan(chain, index, key, range);
+    }
+
+    @Override
+    public boolean covers(Index index, ScanRange range) {
+        return withoutTopics == null || !index.equals(Indexes.TOPICS) || !withoutTopics.meets(range);
     }
 
     @Override

@@ -20,6 +20,7 @@ import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.storage.blockfile.BlockMember;
+import tipfleet.storage.run.Gap;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,6 +43,9 @@ public final class RpcFixture {
 
     /** Runs before each read of a block's member or of an account, with its height. */
     LongConsumer beforeRead = _ -> {};
+
+    /** The heights whose topics are not indexed, if any. */
+    Gap withoutTopics;
 
     RpcFixture() {
         this(FIRST);
@@ -121,7 +125,7 @@ public final class RpcFixture {
                         Route.Rpc.UNPARSED,
                         body,
                         position,
-                        new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
+                        new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead, withoutTopics)));
     }
 
     Reply post(String body) {
