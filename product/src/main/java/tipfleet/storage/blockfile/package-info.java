@@ -20,6 +20,7 @@
  *   <li>long histories: a position list for each account that has over 48 transactions in the block
  *   <li>account table: pages, and then their directory
  *   <li>hash index: bucket count (4), each bucket's first entry and the end of the last (4 each), entries, a filter
+ *   <li>from version 3, the exact index of logs and transfers, which {@link tipfleet.storage.blockfile.BlockEvents} describes
  * </ol>
  *
  * <p>A position list is frames of 64 positions (4 each), in rising order and padded with zeros. A filter is a Bloom
@@ -35,11 +36,7 @@
  * of about eight entries. An entry is a 16-bit tag and a position (4), and a reader compares the hash in each
  * transaction whose tag matches.
  *
- * <p>The log filter holds the addresses and topics of the block's logs, and {@code eth_getLogs} skips blocks by it. It
- * has each key both alone and with the sixteenth of the transactions that it is in, so a search reads only those parts.
- * It is written as the byte 1, its size (4) and a filter of at most 16 KiB. A block has one if it has an {@code
- * ethereum} member, and either logs or a {@code logsBloom}. A search reads the transactions of any other block that has
- * a member.
+ * <p>The log filter holds the addresses and topics of the block's logs, and {@code eth_getLogs} skips blocks by it. {@link tipfleet.storage.blockfile.BlockMember} describes it in both versions.
  *
  * <p>A replica keeps the account table's directory and the hash index in memory while the block is recent. They take
  * about 3% of the file's size.
