@@ -12,6 +12,7 @@ mix:
   transaction: 10
 keys:
   next-page-percent: 50
+  at-percent: 30
 ledger:
   block-size: 100KB
   block-interval: 200ms

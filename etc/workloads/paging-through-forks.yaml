@@ -6,6 +6,7 @@ mix:
   block-transactions: 30
   transaction: 10
 keys:
+  at-percent: 30
   next-page-percent: 90
 ledger:
   block-size: 100KB

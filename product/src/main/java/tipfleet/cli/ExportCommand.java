@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,14 @@ import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ChainFile;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.StateMarks;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.store.BlockExport;
 
 @Command(
@@ -54,8 +57,20 @@ final class ExportCommand implements Callable<Integer> {
             description = "Print each block in the binary form, after its length, for `tipfleet import`.")
     private boolean binary;
 
-    @Parameters(paramLabel = "HASH", description = "The block's hash.")
-    private Hash hash;
+    @Option(
+            names = "--from",
+            paramLabel = "HEIGHT",
+            description = "As --chain, but begin with the block at this height.")
+    private @Nullable Long from;
+
+    @Option(names = "--to", paramLabel = "HEIGHT", description = "As --chain, but end with the block at this height.")
+    private @Nullable Long to;
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "HASH",
+            description = "The block's hash. For a chain it is the last recorded tip by default.")
+    private @Nullable Hash hash;
 
     @Override
     public Integer call() throws IOException {
@@ -64,6 +79,10 @@ final class ExportCommand implements Callable<Integer> {
         if (directory == null && location.isEmpty()) {
             throw new SetupException("give --dir, --archive or both");
         }
+        chain |= from != null || to != null;
+        if (!chain && hash == null) {
+            throw new SetupException("give a block's HASH, or --chain, --from or --to");
+        }
         try (ObjectStore objects = location.map(ArchiveLocation::open).orElse(null)) {
             Chain known = newestChain(objects);
             if (chain && known.tip() == null) {
@@ -71,22 +90,39 @@ final class ExportCommand implements Callable<Integer> {
                         "--chain needs a record of the tip, which says from which block the state is whole."
                                 + " Give --dir with a replica's folder, or delete the archive's newest record if it is damaged");
             }
-            print(BlockExport.from(directory, objects, known), new ExportMarks(known));
+            print(BlockExport.from(directory, objects, known), known);
         }
         return 0;
     }
 
-    private void print(BlockExport blocks, ExportMarks marks) throws IOException {
+    private void print(BlockExport blocks, Chain known) throws IOException {
         // System.out would swallow a failed write, and an export cut short by a full disk would look complete.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        if (chain) {
-            blocks.chain(hash, each -> {
-                Block block = blocks.block(each);
-                print(block, marks.next(block.height()), out);
-            });
-        } else {
-            print(blocks.block(hash), StateMarks.NONE, out);
+        Hash last = hash != null
+                ? hash
+                : Objects.requireNonNull(known.tip()).block().hash();
+        if (!chain) {
+            print(blocks.block(last), StateMarks.NONE, out);
+            return;
         }
+        ExportMarks marks = new ExportMarks(known);
+        Parallel.Action<BlockExport.Wanted> printing = each -> {
+            Block block = blocks.block(each);
+            print(block, marks.next(block.height()), out);
+        };
+        if (from == null && to == null) {
+            blocks.chain(last, printing);
+            return;
+        }
+        HeightRange all = blocks.heights(last);
+        long lowest = Objects.requireNonNullElse(from, all.first());
+        long highest = Objects.requireNonNullElse(to, all.last());
+        if (lowest < all.first() || lowest > highest || highest > all.last()) {
+            throw new SetupException("the chain has the heights " + all.first() + " to " + all.last()
+                    + ", and --from and --to must be among them and in order");
+        }
+        var _ = marks.next(all.first());
+        blocks.chain(last, lowest, highest, printing);
     }
 
     private void print(Block block, StateMarks marks, OutputStream out) throws IOException {

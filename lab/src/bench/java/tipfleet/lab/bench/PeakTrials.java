@@ -72,7 +72,7 @@ final class PeakTrials implements Callable<Integer> {
     /** No cache helps with these, and they are of one cost class, so a fleet cannot raise its count by choosing the cheap ones. */
     private static final Map<Kind, Double> MIX = Map.of(Kind.HISTORY, 1.0, Kind.BALANCES, 1.0);
 
-    private static final Workload.Keys KEYS = new Workload.Keys(0, 0, 60, 0);
+    private static final Workload.Keys KEYS = new Workload.Keys(0, 0, 60, 0, 0);
     private static final LedgerSettings LEDGER =
             LedgerSettings.of(1, 100_000, Duration.ofSeconds(1)).withForkPercent(0);
     private static final String ANSWERS =

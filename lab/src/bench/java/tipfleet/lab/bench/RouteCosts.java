@@ -187,6 +187,13 @@ final class RouteCosts {
         kinds.get("history, 1,000", "/v1/accounts/" + busy + "/transactions?limit=1000");
         kinds.get("history, 1,000, oldest first", "/v1/accounts/" + busy + "/transactions?limit=1000&order=asc");
         kinds.get("count", "/v1/accounts/SENDER/transactions/count");
+        Block earlier = blocks.get(blocks.size() - 16);
+        String at = "at=" + earlier.height() + ":" + earlier.hash();
+        kinds.get("transaction, with `at`", "/v1/transactions/HASH?" + at);
+        kinds.get("balance, with `at`", "/v1/accounts/SENDER?" + at);
+        kinds.get("count, with `at`", "/v1/accounts/SENDER/transactions/count?" + at);
+        kinds.get("history, 1,000, with `at`", "/v1/accounts/" + busy + "/transactions?limit=1000&" + at);
+        kinds.get("transfers of a transaction", "/v1/transactions/HASH/transfers");
         kinds.get("assets, none", "/v1/accounts/SENDER/assets");
         kinds.get("assets, 25", "/v1/accounts/" + busy + "/assets");
         kinds.get("transfers, none", "/v1/transfers?account=SENDER");

@@ -48,6 +48,16 @@ final class QueryMaker {
     }
 
     Query next(ModelBlock tip) {
+        Query query = ofAnyKind(tip);
+        if (keys.atPercent() == 0 || query instanceof Query.At || !chance(keys.atPercent())) {
+            return query;
+        }
+        // Some of these blocks are too old, or abandoned. One above the tip would only be refused.
+        ModelBlock block = model.block(Math.max(0, tip.sequence() - random.nextInt(Query.At.NEWEST_BLOCKS + 4)));
+        return new Query.At(query, block.header().height() > tip.header().height() ? tip : block);
+    }
+
+    private Query ofAnyKind(ModelBlock tip) {
         return switch (kind()) {
             case TRANSACTION -> new Query.Transaction(transactionHash(tip));
             case TIP -> new Query.Tip();
@@ -72,7 +82,7 @@ final class QueryMaker {
 
     /** May ask for this page in place of a coming first page of its kind. */
     void offerNextPage(Query page) {
-        Deque<Query> waiting = switch (page) {
+        Deque<Query> waiting = switch (page instanceof Query.At at ? at.query() : page) {
             case Query.History _ -> historyPages;
             case Query.BlockTransactions _ -> blockPages;
             default -> tokenPages;

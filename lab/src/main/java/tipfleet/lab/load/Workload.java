@@ -49,13 +49,15 @@ public record Workload(
      * @param missPercent of transaction and block look-ups, those that ask for something not in the ledger
      * @param anyAgePercent of the others, those that are uniform over all history; the rest lean to recent blocks
      * @param nextPagePercent of pages with a cursor, those whose next page is asked for too
+     * @param atPercent of all queries, those that name one of the last 20 blocks in {@code at=}
      */
-    public record Keys(double zipf, double missPercent, double anyAgePercent, double nextPagePercent) {
-        public static final Keys STANDARD = new Keys(Popularity.STANDARD_EXPONENT, 15, 20, 10);
+    public record Keys(
+            double zipf, double missPercent, double anyAgePercent, double nextPagePercent, double atPercent) {
+        public static final Keys STANDARD = new Keys(Popularity.STANDARD_EXPONENT, 15, 20, 10, 0);
 
         public Keys {
             require(zipf >= 0 && zipf < 1, "zipf must be from 0 to below 1");
-            for (double percent : new double[] {missPercent, anyAgePercent, nextPagePercent}) {
+            for (double percent : new double[] {missPercent, anyAgePercent, nextPagePercent, atPercent}) {
                 require(percent >= 0 && percent <= 100, "a percentage must be from 0 to 100");
             }
         }
@@ -83,11 +85,12 @@ public record Workload(
         return new Workload(rate, duration, warmUp, STANDARD_MIX, Keys.STANDARD, List.of());
     }
 
-    /** The same traffic, with a quarter more weight for an explorer's lists. */
+    /** The same traffic, with a quarter more weight for an explorer's lists, and a fifth of all queries with {@code at=}. */
     public Workload withExplorerLists() {
         Map<Kind, Double> wider = new EnumMap<>(mix);
         wider.putAll(Map.of(Kind.TRANSFERS, 12.0, Kind.LOGS, 7.0, Kind.ASSETS, 2.0, Kind.HISTORY_COUNT, 4.0));
-        return new Workload(rate, duration, warmUp, wider, keys, bursts);
+        var pinned = new Keys(keys.zipf(), keys.missPercent(), keys.anyAgePercent(), keys.nextPagePercent(), 20);
+        return new Workload(rate, duration, warmUp, wider, pinned, bursts);
     }
 
     public Workload paced(double newRate, Duration newDuration, Duration newWarmUp) {

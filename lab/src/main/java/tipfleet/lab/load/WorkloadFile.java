@@ -30,7 +30,7 @@ public record WorkloadFile(Workload workload, LedgerChoices ledger) {
     private static final List<String> MIX_NAMES =
             Arrays.stream(Kind.values()).map(WorkloadFile::nameOf).toList();
     private static final List<String> KEY_NAMES =
-            List.of("zipf", "miss-percent", "any-age-percent", "next-page-percent");
+            List.of("zipf", "miss-percent", "any-age-percent", "next-page-percent", "at-percent");
     private static final List<String> BURST_NAMES = List.of("every", "lasts", "times");
     private static final List<String> LEDGER_NAMES =
             List.of("seed", "block-size", "block-interval", "fork-percent", "accounts", "tokens");
@@ -92,7 +92,8 @@ public record WorkloadFile(Workload workload, LedgerChoices ledger) {
         double miss = requireNonNullElse(keys.optional("miss-percent", Section::number), usual.missPercent());
         double anyAge = requireNonNullElse(keys.optional("any-age-percent", Section::number), usual.anyAgePercent());
         double next = requireNonNullElse(keys.optional("next-page-percent", Section::number), usual.nextPagePercent());
-        return keys.build(() -> new Keys(zipf, miss, anyAge, next));
+        double at = requireNonNullElse(keys.optional("at-percent", Section::number), usual.atPercent());
+        return keys.build(() -> new Keys(zipf, miss, anyAge, next, at));
     }
 
     private static Burst burst(Section burst) {

@@ -78,6 +78,12 @@ public final class AnswerChecker {
     }
 
     private Comparison checkCursor(Query query, String text) {
+        if (query instanceof Query.At(var inner, var block)) {
+            Comparison verdict = checkCursor(inner, text);
+            return verdict instanceof Comparison.Right(Query next) && next != null
+                    ? new Comparison.Right(new Query.At(next, block))
+                    : verdict;
+        }
         Place last = expected.continuesAfter();
         if (last == null || !(query instanceof Query.Paged page)) {
             return RIGHT;

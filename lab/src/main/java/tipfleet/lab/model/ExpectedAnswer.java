@@ -53,7 +53,20 @@ public final class ExpectedAnswer {
         out.clear();
         out.raw("{\"block\":{\"height\":").number(tip.header().height());
         out.raw(",\"hash\":").hash(tip.header().hash()).raw("},");
+        outcome(query, tip, tip);
+        out.raw("}");
+    }
+
+    /** Writes the data or the error. A cursor must be on the served tip's chain, and all else comes from that of {@code tip}. */
+    private void outcome(Query query, ModelBlock tip, ModelBlock served) {
+        if (query instanceof Query.Paged page
+                && page.cursor() instanceof Query.Cursor cursor
+                && !served.includes(cursor.block())) {
+            error(409, "cursor_abandoned", false);
+            return;
+        }
         switch (query) {
+            case Query.At(var inner, var block) -> asOf(inner, block, tip);
             case Query.Tip _ -> header(tip);
             case Query.BlockByHeight(var height) when tip.atHeight(height) == null -> noBlockAt(height);
             case Query.BlockByHeight(var height) -> header(tip.atHeight(height));
@@ -79,7 +92,23 @@ public final class ExpectedAnswer {
                 out.raw("}");
             }
         }
-        out.raw("}");
+    }
+
+    private void asOf(Query query, ModelBlock block, ModelBlock tip) {
+        long behind = tip.header().height() - block.header().height();
+        if (behind < 0) {
+            error(503, "ahead_of_tip", false);
+        } else if (behind >= Query.At.NEWEST_BLOCKS) {
+            error(409, "block_too_old", false);
+        } else if (!tip.includes(block)) {
+            error(409, "block_abandoned", false);
+        } else {
+            outcome(query, block, tip);
+        }
+        if (status == 200) {
+            out.reopen().raw(",\"asOf\":{\"height\":").number(block.header().height());
+            out.raw(",\"hash\":").hash(block.header().hash()).raw("}}");
+        }
     }
 
     public int status() {
@@ -156,9 +185,7 @@ public final class ExpectedAnswer {
     private void blockPage(Query.BlockTransactions query, ModelBlock tip) {
         ModelBlock block = tip.atHeight(query.height());
         Query.Cursor cursor = query.cursor();
-        if (cursor != null && !tip.includes(cursor.block())) {
-            cursorAbandoned();
-        } else if (block == null) {
+        if (block == null) {
             noBlockAt(query.height());
         } else {
             List<Place> rest = IntStream.range(
@@ -204,12 +231,10 @@ public final class ExpectedAnswer {
             int limit,
             Function<Place, List<Place>> before,
             Consumer<Place> item) {
-        if (cursor != null && !tip.includes(cursor.block())) {
-            cursorAbandoned();
-        } else {
-            var end = cursor == null ? new Place(tip, Integer.MAX_VALUE) : new Place(cursor.block(), cursor.row());
-            page(before.apply(end), limit, true, item);
-        }
+        var end = cursor == null || !tip.includes(cursor.block())
+                ? new Place(tip, Integer.MAX_VALUE)
+                : new Place(cursor.block(), cursor.row());
+        page(before.apply(end), limit, true, item);
     }
 
     /** An item beyond the limit shows that there is another page. */
@@ -277,10 +302,6 @@ public final class ExpectedAnswer {
     private void noBlockAt(long height) {
         boolean below = height < SyntheticLedger.FIRST_HEIGHT;
         error(404, below && tellsHistoryFrom ? "before_first_block" : "not_found", below);
-    }
-
-    private void cursorAbandoned() {
-        error(409, "cursor_abandoned", false);
     }
 
     private void historyFrom() {

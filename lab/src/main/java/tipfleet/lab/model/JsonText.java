@@ -36,6 +36,12 @@ final class JsonText {
         return this;
     }
 
+    /** Takes back the brace that ended the last object. */
+    JsonText reopen() {
+        length--;
+        return this;
+    }
+
     JsonText number(long value) {
         return raw(Long.toString(value));
     }

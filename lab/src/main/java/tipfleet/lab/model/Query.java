@@ -20,7 +20,22 @@ public sealed interface Query {
 
     /** A query whose answer is a page with one item for each of some transactions. */
     sealed interface Paged extends Query {
+        @Nullable
+        Cursor cursor();
+
         Paged after(Cursor next);
+    }
+
+    /** Another query, as of that block. */
+    record At(Query query, ModelBlock block) implements Query {
+        public static final int NEWEST_BLOCKS = 16;
+
+        @Override
+        public String path() {
+            String path = query.path();
+            return path + (path.contains("?") ? "&at=" : "?at=")
+                    + block.header().height() + ":" + block.header().hash();
+        }
     }
 
     record Tip() implements Query {

@@ -90,7 +90,7 @@ class WorkloadFileTest {
         WorkloadFile file = WorkloadFile.parse(text, DEFAULTS);
 
         Duration duration = Duration.ofSeconds(seconds);
-        var keys = new Workload.Keys(hundredths / 100.0, 15, 20, 10);
+        var keys = new Workload.Keys(hundredths / 100.0, 15, 20, 10, 0);
         var bursts = List.of(new Workload.Burst(duration, Duration.ofSeconds(1), 2.5));
         assertThat(file.workload())
                 .isEqualTo(new Workload(rate, duration, DEFAULTS.warmUp(), DEFAULTS.mix(), keys, bursts));

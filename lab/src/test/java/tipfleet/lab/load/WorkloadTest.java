@@ -67,7 +67,7 @@ class WorkloadTest {
                 Duration.ofSeconds(1),
                 Duration.ZERO,
                 Workload.STANDARD_MIX,
-                new Workload.Keys(0, 0, 0, 0),
+                new Workload.Keys(0, 0, 0, 0, 0),
                 List.of());
 
         assertThat(timesOfTheHottestBalance(STANDARD)).isGreaterThan(1000);

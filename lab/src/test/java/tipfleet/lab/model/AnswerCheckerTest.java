@@ -77,6 +77,42 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void aQueryAtARecentBlockMustGetThatBlocksDataUnderTheTipsName() {
+        var seen = new HashSet<String>();
+        for (int sequence = 20; sequence <= 50; sequence++) {
+            Block block = plain.block(sequence);
+            long behind = plain.block(50).height() - block.height();
+            boolean onChain =
+                    plain.answer("/v1/blocks/" + block.hash(), plain.block(50)).status() == 200;
+            String code = behind >= 16 ? "block_too_old" : onChain ? "" : "block_abandoned";
+            seen.add(code);
+            for (Query query : oneOfEachKind(sequence)) {
+                Query pinned = new Query.At(query, model.block(sequence));
+                PlainLedger.Answer now = plain.answer(query.path(), plain.block(50));
+                PlainLedger.Answer then = plain.answer(query.path(), block);
+                ObjectNode body = then.body();
+                if (!code.isEmpty()) {
+                    body.remove("data");
+                    body.putObject("error").put("code", code).put("message", "any");
+                } else if (body.has("data")) {
+                    data(body).set("asOf", body.get("block"));
+                }
+                body.set("block", now.body().get("block"));
+
+                assertThat(check(pinned, 50, code.isEmpty() ? then.status() : 409, then.bytes()))
+                        .as(pinned.path())
+                        .isInstanceOf(Comparison.Right.class);
+                if (now.status() == 200) {
+                    assertThat(check(pinned, 50, 200, now.bytes()))
+                            .as("a server that ignores at")
+                            .isInstanceOf(Comparison.Wrong.class);
+                }
+            }
+        }
+        assertThat(seen).hasSize(3);
+    }
+
+    @Test
     void anyChangedByteOutsideTheCursorAndTheMessageIsCaught() {
         var queries = new ArrayList<>(oneOfEachKind(50));
         queries.add(new Query.BlockByHeight(9999));

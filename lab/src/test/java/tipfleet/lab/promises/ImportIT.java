@@ -169,6 +169,18 @@ class ImportIT {
                                 default -> block.json().put("stateBegins", false);
                             })
                             .toList());
+            List<String> whole =
+                    fleet.export("--chain", tip.hash()).out().lines().toList();
+            assertThat(fleet.export("--from", 1_290, "--to", 1_303).out().lines())
+                    .isEqualTo(whole.subList(290, 304));
+            assertThat(fleet.export("--to", 1_001).out().lines()).isEqualTo(whole.subList(0, 2));
+            assertThat(fleet.export("--from", 1_301, tip.hash()).out().lines())
+                    .isEqualTo(whole.subList(301, whole.size()));
+            for (Launcher.Result outside :
+                    List.of(fleet.export("--from", 999), fleet.export("--to", tip.height() + 1))) {
+                assertThat(outside.status()).isEqualTo(2);
+                assertThat(outside.out()).isEmpty();
+            }
 
             restoreFromABackup(fleet);
             assertRight(fleet, tip);

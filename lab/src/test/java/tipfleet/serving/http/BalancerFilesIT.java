@@ -82,11 +82,13 @@ class BalancerFilesIT {
         try (Child _ = start(balancer, replica.getAddress().getPort(), port)) {
             await().ignoreExceptions().until(() -> send(port, Wire.request("GET", "/health/ready")) == 200);
 
-            for (String path : List.of("/v1/tip", "/rpc", "/silent")) {
+            for (String path : List.of("/v1/tip", "/rpc", "/", "/silent")) {
                 try (Wire wire = new Wire(port)) {
                     Wire.Response refusal = wire.send(Wire.post(path, " ".repeat(path.equals("/silent") ? 70_000 : 1)))
                             .read();
-                    assertThat(refusal.status()).as(path).isEqualTo(path.equals("/rpc") ? 429 : 503);
+                    assertThat(refusal.status())
+                            .as(path)
+                            .isEqualTo(List.of("/rpc", "/").contains(path) ? 429 : 503);
                     assertThat(refusal.at("/error/message")).endsWith("retry");
                 }
             }

@@ -87,6 +87,25 @@ public final class ArchivedLog {
         }
     }
 
+    /** Where the final blocks above that height begin, among the entries from {@code first} on. It is {@code end} if none comes before that. */
+    public long sequenceAbove(long height, long first, long end) throws IOException {
+        long next = height == Long.MAX_VALUE ? end : first;
+        while (height >= 0 && next < Math.min(end, chain.settledCount())) {
+            List<Settled> page = from(next);
+            next += page.size();
+            for (Settled entry : page) {
+                if (!entry.abandoned() && entry.block().height() > height) {
+                    return Math.min(entry.sequence(), end);
+                } else if (!entry.abandoned()) {
+                    // Each height takes an entry or more, so this never passes the block that is looked for.
+                    next = Math.max(
+                            next, entry.sequence() + 1 + height - entry.block().height());
+                }
+            }
+        }
+        return Math.min(next, end);
+    }
+
     /** Whether the log has every entry after that final block's, and their final blocks descend from it. */
     public boolean goesOnFrom(Settled entry) throws IOException {
         if (entry.sequence() >= forgotten && entry.sequence() < chain.settledCount()) {

@@ -31,6 +31,7 @@ import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.catalog.ArchivedLog;
 import tipfleet.storage.catalog.LogGapException;
 import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.HeightRange;
 
 /**
  * Reads published blocks back from replicas' folders and from the archive. It takes no lock and changes nothing, so the
@@ -124,13 +125,23 @@ public final class BlockExport {
 
     /** Visits the blocks from the ledger's first up to this one. It throws before that, unless each of the fleet's own has a copy. */
     public void chain(Hash last, Parallel.Action<Wanted> visitor) throws IOException {
+        chain(last, 0, Long.MAX_VALUE, visitor);
+    }
+
+    /** The same for those of the chain's blocks that are from the one height to the other. It reads no others that are settled. */
+    public void chain(Hash last, long from, long to, Parallel.Action<Wanted> visitor) throws IOException {
         ArchivedLog whole = log;
-        if (whole == null && known.past() != null) {
+        if (whole == null && known.past() != null && from < known.past().ownFirstHeight()) {
             throw new IOException("only the archive has the blocks that were imported");
         }
-        Descent descent = descend(last);
+        Descent descent = descend(last, from, to);
         if (whole != null) {
-            forEachFinal(whole, firstSequence(), descent.endSequence(), visitor);
+            long end = descent.endSequence();
+            forEachFinal(
+                    whole,
+                    whole.sequenceAbove(from - 1, firstSequence(), end),
+                    whole.sequenceAbove(to, firstSequence(), end),
+                    visitor);
         }
         for (Wanted block : descent.above()) {
             visitor.with(block);
@@ -144,22 +155,41 @@ public final class BlockExport {
         return blocks;
     }
 
+    /** The heights of the chain that ends at that block. */
+    public HeightRange heights(Hash last) throws IOException {
+        Origin origin = origin();
+        if (known.past() == null && origin == null) {
+            throw new IOException("neither a replica's folder nor the archive says where the chain begins");
+        }
+        return new HeightRange(
+                known.past() != null
+                        ? known.past().firstHeight()
+                        : Objects.requireNonNull(origin).height() + 1,
+                header(wanted(last, entry(last))).height());
+    }
+
     /** A chain has the log's final blocks below that entry, and then these. */
     private record Descent(long endSequence, List<Wanted> above) {}
 
-    private Descent descend(Hash last) throws IOException {
-        Hash origin = origin();
+    private Descent descend(Hash last, long from, long to) throws IOException {
+        Origin origin = origin();
         List<Wanted> above = new ArrayList<>();
         BlockHeader child = null;
-        for (Hash next = last; child == null || !next.equals(origin); next = child.parent()) {
+        for (Hash next = last; child == null || origin == null || !next.equals(origin.hash()); next = child.parent()) {
             Settled entry = entry(next);
-            if (entry != null && !entry.abandoned() && hasFinalBlocksThrough(entry)) {
+            if (entry != null && !entry.abandoned() && hasFinalBlocks(from, to, entry.sequence() + 1)) {
                 return new Descent(entry.sequence() + 1, above.reversed());
             }
-            above.add(wanted(next, entry));
-            BlockHeader header = header(above.getLast());
+            Wanted block = wanted(next, entry);
+            BlockHeader header = header(block);
             if (child != null && header.height() != child.height() - 1) {
                 throw new IOException("block " + header + " is not the parent of " + child);
+            }
+            if (from <= header.height() && header.height() <= to) {
+                above.add(block);
+            }
+            if (header.height() <= from) {
+                return new Descent(firstSequence(), above.reversed());
             }
             child = header;
         }
@@ -167,9 +197,11 @@ public final class BlockExport {
     }
 
     /** False if the log has a gap, as that of an earlier release may. The blocks' parents must do then. */
-    private boolean hasFinalBlocksThrough(Settled last) throws IOException {
+    private boolean hasFinalBlocks(long from, long to, long endSequence) throws IOException {
+        ArchivedLog entries = Objects.requireNonNull(log);
         try {
-            forEachFinal(Objects.requireNonNull(log), 0, last.sequence() + 1, this::header);
+            long first = Math.max(0, entries.sequenceAbove(from - 1, firstSequence(), endSequence));
+            forEachFinal(entries, first, entries.sequenceAbove(to, firstSequence(), endSequence), this::header);
             return true;
         } catch (LogGapException e) {
             goOnWithoutLog(e);
@@ -219,12 +251,19 @@ public final class BlockExport {
                 block.hash(), block.served(), hasLog(), (file, size) -> BlockFile.header(file, size, block.hash()));
     }
 
-    /** The parent of the first block. While that is unknown, a walk down the parents can end only in the log, or fail. */
-    private @Nullable Hash origin() throws IOException {
+    /** The parent of the fleet's first block. */
+    private record Origin(long height, Hash hash) {
+        static Origin of(BlockHeader first) {
+            return new Origin(first.height() - 1, first.parent());
+        }
+    }
+
+    /** While it is unknown, a walk down the parents can end only in the log, or fail. */
+    private @Nullable Origin origin() throws IOException {
         if (known.root() != null && LogPage.firstRemembered(known) == 0) {
             return known.settledCount() == 0
-                    ? known.root().hash()
-                    : known.recentSettled().getFirst().block().parent();
+                    ? new Origin(known.root().height(), known.root().hash())
+                    : Origin.of(known.recentSettled().getFirst().block().header());
         }
         for (StoreFolder store : copies.stores()) {
             List<Settled> entries = SettledLog.read(store.log());
@@ -235,12 +274,12 @@ public final class BlockExport {
                             .catalog()
                             .first();
             if (first != null) {
-                return first.parent();
+                return Origin.of(first);
             }
         }
         BlockHeader first = copies.archive() == null
                 ? null
                 : new ArchivedCatalogs(copies.archive(), known).read().first();
-        return first == null ? null : first.parent();
+        return first == null ? null : Origin.of(first);
     }
 }

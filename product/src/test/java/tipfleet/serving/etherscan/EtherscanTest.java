@@ -122,6 +122,18 @@ class EtherscanTest {
     }
 
     @Test
+    void aContractsPaymentIsGivenNoTypeSinceBlocksKeepNone() throws IOException {
+        replica.gate.moveTo(Sample.A7, Sample.A8, Sample.WITH_LOGS);
+
+        for (String key : List.of("txhash=" + Sample.hash(0x10), "startblock=7&address=" + Sample.NOBODY)) {
+            assertThat(replica.get("/api?module=account&action=txlistinternal&" + key)
+                            .json()
+                            .findValuesAsString("type"))
+                    .containsExactly("");
+        }
+    }
+
+    @Test
     void aFullPageOfTheNewestRowsNeedsNoOlderHistory() throws IOException {
         String newest = LIST + "&sort=desc&page=2&offset=2";
 

@@ -19,12 +19,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.Eviction;
+import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
@@ -157,6 +159,18 @@ class SharedHistoryTest {
             assertThat(fleet.refusals("replica-2")).isZero();
             BlockExport export = BlockExport.from(null, fleet.archive);
             assertThat(export.chain(fleet.chain.get(45).hash())).hasSize(46);
+            Hash last = fleet.chain.get(45).hash();
+            List<BlockExport.Wanted> all = export.chain(last);
+            HeightRange heights = export.heights(last);
+            assertThat(heights)
+                    .isEqualTo(new HeightRange(
+                            fleet.chain.getFirst().height(), fleet.chain.get(45).height()));
+            for (int first = 0; first < all.size(); first++) {
+                int end = Math.min(all.size(), first + 1 + first % 7);
+                List<BlockExport.Wanted> some = new ArrayList<>();
+                export.chain(last, heights.first() + first, heights.first() + end - 1, some::add);
+                assertThat(some).isEqualTo(all.subList(first, end));
+            }
             assertThat(export.block(fleet.abandoned.getFirst().hash())).isEqualTo(fleet.abandoned.getFirst());
         }
     }
