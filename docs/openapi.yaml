@@ -352,6 +352,7 @@ paths:
       parameters:
         - {name: account, in: query, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
         - {name: asset, in: query, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
+        - {name: kind, in: query, description: Only this kind., schema: {type: string, enum: [coin, creation, token, wrap, unwrap, erc721, erc1155]}}
         - $ref: '#/components/parameters/Before'
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Order'

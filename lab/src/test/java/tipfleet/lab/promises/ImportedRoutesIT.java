@@ -50,6 +50,11 @@ class ImportedRoutesIT {
             /v1/accounts/ACCOUNT/transactions?limit=100
             /v1/accounts/ACCOUNT/transactions?order=asc&after=HEIGHT
             /v1/accounts/ACCOUNT/transactions/count
+            /v1/accounts/ACCOUNT/transactions/count?at=RECENT
+            /v1/accounts/ACCOUNT/transactions?at=RECENT
+            /v1/accounts/ACCOUNT?at=RECENT
+            /v1/transactions/PAYMENT/transfers
+            /v1/transfers?account=ACCOUNT&kind=erc721&at=RECENT
             /v1/accounts/ACCOUNT/assets
             /v1/transfers?account=ACCOUNT&order=asc
             /v1/transfers?asset=TOKEN&before=HEIGHT
@@ -164,12 +169,14 @@ class ImportedRoutesIT {
         return answers;
     }
 
-    private static Stream<String> about(Block block, String templates) {
+    private Stream<String> about(Block block, String templates) {
+        Block recent = blocks.get(BLOCKS - 16);
         Transaction payment = block.transactions().stream()
                 .filter(each -> !each.transfers().isEmpty())
                 .findFirst()
                 .orElseThrow();
         return templates
+                .replace("RECENT", recent.height() + ":" + recent.hash())
                 .replace("TIME", Long.toString(block.time()))
                 .replace("HEIGHT", Long.toString(block.height()))
                 .replace("NUMBER", "0x" + Long.toHexString(block.height()))

@@ -54,7 +54,7 @@ final class Actions {
             case "account token1155tx" -> tokens(form, TransferKind.ERC1155);
             case "logs getlogs" ->
                 new ActionRead<>(
-                        page(form, new NumberedPage.Events<>(logs(form), null), MOST_LOGS), ActionResults::logs, chain);
+                        page(form, new NumberedPage.Events<>(logs(form)), MOST_LOGS), ActionResults::logs, chain);
             case "block getblocknobytime" ->
                 new ActionRead<>(
                         new BlockAtTimeRead(
@@ -92,7 +92,7 @@ final class Actions {
 
     private static NumberedPage<AssetTransfer> transfers(
             Form form, @Nullable Address account, @Nullable Address asset, TransferKind kind) {
-        return list(form, new NumberedPage.Events<>(new TransferPattern(account, asset, kind.family), kind));
+        return list(form, new NumberedPage.Events<>(new TransferPattern(account, asset, kind)));
     }
 
     private static LogPattern logs(Form form) {

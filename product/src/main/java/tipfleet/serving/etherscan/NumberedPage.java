@@ -82,8 +82,8 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
         }
     }
 
-    /** The matches of a pattern. If they are transfers, it shows one kind. A token's row cannot say that its transaction failed, so it is left out. */
-    record Events<T>(EventPattern<T> pattern, @Nullable TransferKind kind) implements Source<T> {
+    /** The matches of a pattern.  A token's row cannot say that its transaction failed, so it is left out. */
+    record Events<T>(EventPattern<T> pattern) implements Source<T> {
         @Override
         public Page<Placed<T>> page(Paging paging, ChainView chain) {
             return new EventsRead<>(pattern, paging).page(chain).orElseThrow(IllegalStateException::new);
@@ -92,9 +92,8 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
         @Override
         public boolean shows(Placed<T> placed) {
             return !(placed.item() instanceof AssetTransfer transfer)
-                    || (transfer.kind() == kind
-                            && (kind == TransferKind.COIN
-                                    || placed.stored().transaction().succeeded()));
+                    || transfer.kind() == TransferKind.COIN
+                    || placed.stored().transaction().succeeded();
         }
 
         @Override

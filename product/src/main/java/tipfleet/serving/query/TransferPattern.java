@@ -13,8 +13,9 @@ import tipfleet.storage.store.StoredTransaction;
 
 /** The transfers that meet each condition which is not null. It has an account, an asset or both. */
 public record TransferPattern(
-        @Nullable Address account, @Nullable Address asset, TransferKind.@Nullable Family family)
-        implements EventPattern<AssetTransfer> {
+        @Nullable Address account,
+        @Nullable Address asset,
+        @Nullable TransferKind kind) implements EventPattern<AssetTransfer> {
     @Override
     public List<EventKey> keys() {
         if (account == null) {
@@ -23,7 +24,7 @@ public record TransferPattern(
         if (asset != null) {
             return List.of(EventKey.transfers(account, asset));
         }
-        return List.of(family == null ? EventKey.transfers(account) : EventKey.transfers(account, family));
+        return List.of(kind == null ? EventKey.transfers(account) : EventKey.transfers(account, kind.family));
     }
 
     @Override
@@ -33,7 +34,7 @@ public record TransferPattern(
             AssetTransfer each = all.get(position);
             if ((account == null || account.equals(each.from()) || account.equals(each.to()))
                     && (asset == null || asset.equals(each.asset()))
-                    && (family == null || family == each.kind().family)) {
+                    && (kind == null || kind == each.kind())) {
                 action.accept(each, position);
             }
         }
@@ -41,7 +42,7 @@ public record TransferPattern(
 
     @Override
     public String description() {
-        return "transfers " + account + " " + asset + " " + family;
+        return "transfers " + account + " " + asset + " " + kind;
     }
 
     @Override

@@ -345,6 +345,8 @@ class RoutesTest {
                 "/v1/blocks/8/transactions?sort=asc | query string: unknown parameter; this route takes limit, cursor, order",
                 "/v1/blocks?order=up | order: expected asc or desc",
                 "/v1/blocks/at | time: required",
+                "/v1/transfers?kind=payment | kind: expected one of coin, creation",
+                "/v1/transfers?kind=erc721 | account: required",
                 "/v1/tip?<script>=1 | query string: unknown parameter; this route takes at",
                 "/v1/accounts/0x0000000000000000000000000000000000000000?block=1 | query string: unknown parameter",
                 "/v1/accounts/0x0000000000000000000000000000000000000000?height= | height: expected a height",

@@ -223,6 +223,7 @@ class ExplorerListsTest {
         for (Address account : ACCOUNTS) {
             assertTransfers(account, null);
             assertTransfers(account, TOKENS.getFirst());
+            assertKinds(account, null);
             assertCount(account);
             assertHistory(account);
             assertList(
@@ -250,6 +251,8 @@ class ExplorerListsTest {
                 .limit(10)
                 .flatMap(block -> block.transactions().stream())
                 .forEach(each -> assertTransfersOf(each.hash()));
+        assertKinds(null, TOKENS.getFirst());
+        assertKinds(ACCOUNTS.getFirst(), TOKENS.getFirst());
         assertRpcLogs();
     }
 
@@ -362,6 +365,15 @@ class ExplorerListsTest {
         assertList(
                 "/v1/transfers?account=" + Objects.toString(account, "") + "&asset=" + Objects.toString(asset, ""),
                 transfers(account, asset));
+    }
+
+    private void assertKinds(Address account, Address asset) {
+        for (String kind : List.of("coin", "creation", "token", "wrap", "unwrap", "erc721", "erc1155")) {
+            assertList(
+                    "/v1/transfers?kind=%s&account=%s&asset=%s"
+                            .formatted(kind, Objects.toString(account, ""), Objects.toString(asset, "")),
+                    transfers(account, asset).filter(each -> is(each, "/kind", kind)));
+        }
     }
 
     private Stream<JsonNode> transfers(Address account, Address asset) {
