@@ -79,7 +79,7 @@ class AnswerCheckerTest {
     @Test
     void aQueryAtARecentBlockMustGetThatBlocksDataUnderTheTipsName() {
         var seen = new HashSet<String>();
-        for (int sequence = 20; sequence <= 50; sequence++) {
+        for (int sequence = 0; sequence <= 50; sequence++) {
             Block block = plain.block(sequence);
             long behind = plain.block(50).height() - block.height();
             boolean onChain =
