@@ -52,12 +52,13 @@ final class Watchers {
         boolean inPayments;
         String rest = "";
         String lastId = "";
+        String refusal = "closed";
     }
 
     private final Selector selector = Selector.open();
     private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     private final Map<String, Heard> tips = new TreeMap<>();
-    private int ended;
+    private final Map<String, Integer> ended = new TreeMap<>();
 
     private Watchers() throws IOException {}
 
@@ -148,7 +149,7 @@ final class Watchers {
     private void read(SelectionKey key, Client client) throws IOException {
         int bytes = ((SocketChannel) key.channel()).read(buffer.clear());
         if (bytes < 0) {
-            ended++;
+            ended.merge(client.refusal, 1, Integer::sum);
             key.channel().close();
             return;
         }
@@ -157,6 +158,8 @@ final class Watchers {
         for (String line : List.of(lines).subList(0, lines.length - 1)) {
             if (line.startsWith("event: ")) {
                 client.inPayments = line.equals("event: payments");
+            } else if (line.contains("\"error\"")) {
+                client.refusal = line;
             } else if (line.startsWith("id: ") && !line.equals(client.lastId)) {
                 client.lastId = line;
                 Heard tip = tips.computeIfAbsent(line, _ -> new Heard());
@@ -172,7 +175,7 @@ final class Watchers {
         List<Heard> whole =
                 tips.values().stream().filter(tip -> tip.streams == streams).toList();
         System.out.printf(
-                "%d of %d ids reached all; %d streams ended; %.0f had payments at a tip; the last heard after (ms): %s%n",
+                "%d of %d ids reached all; streams ended: %s; %.0f had payments at a tip; the last heard after (ms): %s%n",
                 whole.size(),
                 tips.size(),
                 ended,

@@ -49,10 +49,11 @@ final class MergedHistories {
             ChainView chain,
             Collection<Address> accounts,
             long above,
+            long upTo,
             Function<StoredTransaction, List<Payment>> paymentsOf) {
         this.chain = chain;
         this.paymentsOf = paymentsOf;
-        top = above + Math.min(MOST_HEIGHTS, chain.tip().height() - above);
+        top = above + Math.min(MOST_HEIGHTS, upTo - above);
         heights = new Heights(above, top + 1);
         accounts.forEach(account -> histories.add(new History(account)));
     }

@@ -1,6 +1,7 @@
 package tipfleet.serving.query;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ public final class PaymentSearch {
     /** So many blocks are searched one by one, each in its own index. They are recent, unless a crowd of watchers is far behind. */
     private static final int MOST_BLOCKS = 16;
 
+    /** Searching one history costs about as much as reading so many transactions in a row. */
+    private static final int TRANSACTIONS_A_SEARCH = 100;
+
     private final ChainView chain;
     private final AccountSet accounts;
     private final Set<Address> listed;
@@ -38,6 +42,16 @@ public final class PaymentSearch {
         listed = new HashSet<>(accounts.listed());
     }
 
+    /** Searches a block of the tip's chain from its start. An old one may be only in the archive, where a few histories cost less to read. */
+    Part inBlock(BlockHeader block) {
+        long height = block.height();
+        return readsHistories(height) && block.transactionCount() > TRANSACTIONS_A_SEARCH * accounts.size()
+                ? new MergedHistories(chain, listed, height - 1, height, this::paymentsOf)
+                        .read(() -> false)
+                        .getLast()
+                : inBlock(block, 0);
+    }
+
     /** Searches one block from that transaction on. The block may be an abandoned one. */
     public Part inBlock(BlockHeader block, int firstIndex) {
         boolean plain = isPlain(block);
@@ -46,7 +60,13 @@ public final class PaymentSearch {
             items.addAll(paymentsOf(stored, () -> plain));
             return itemsFound + items.size() < MOST_ITEMS;
         };
-        chain.snapshot().transactions(block, firstIndex, Integer.MAX_VALUE, take);
+        if (accounts.isEvery()) {
+            chain.snapshot().transactions(block, firstIndex, Integer.MAX_VALUE, take);
+        } else {
+            BitSet naming = chain.snapshot().transactionsNaming(block, listed);
+            naming.clear(0, firstIndex);
+            chain.snapshot().transactions(block, naming, take);
+        }
         itemsFound += items.size();
         return new Part(
                 block,
@@ -61,11 +81,8 @@ public final class PaymentSearch {
      * empty. The last one says how far the search came, and only it may leave its block unfinished.
      */
     public List<Part> above(long height, BooleanSupplier timeIsUp) {
-        // Below that level, a history lacks the transfers that only logs show.
-        if (chain.tip().height() - height > MOST_BLOCKS
-                && accounts.size() <= AccountSet.MOST_WATCHED
-                && chain.hasLevel(FeatureLevel.TWO)) {
-            return new MergedHistories(chain, listed, height, this::paymentsOf).read(timeIsUp);
+        if (readsHistories(height)) {
+            return new MergedHistories(chain, listed, height, chain.tip().height(), this::paymentsOf).read(timeIsUp);
         }
         List<Part> parts = new ArrayList<>();
         for (BlockHeader block : chain.headersAbove(height, MOST_BLOCKS)) {
@@ -75,6 +92,13 @@ public final class PaymentSearch {
             }
         }
         return parts;
+    }
+
+    /** Below that feature level, a history lacks the transfers that only logs show. */
+    private boolean readsHistories(long height) {
+        return chain.tip().height() - height > MOST_BLOCKS
+                && accounts.size() <= AccountSet.MOST_WATCHED
+                && chain.hasLevel(FeatureLevel.TWO);
     }
 
     private List<Payment> paymentsOf(StoredTransaction stored) {

@@ -24,7 +24,9 @@ public record PaymentsRead(BlockId block, AccountSet accounts, int firstIndex) i
 
     @Override
     public Lookup<Part> run(ChainView chain) {
-        return chain.block(block).map(header -> new PaymentSearch(chain, accounts).inBlock(header, firstIndex));
+        PaymentSearch search = new PaymentSearch(chain, accounts);
+        return chain.block(block)
+                .map(header -> firstIndex == 0 ? search.inBlock(header) : search.inBlock(header, firstIndex));
     }
 
     @Override
