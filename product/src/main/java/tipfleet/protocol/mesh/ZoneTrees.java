@@ -28,7 +28,8 @@ import tipfleet.protocol.chain.Sources;
  *
  * <p>It remembers the last plan, and keeps what it can of it, since a new connection can take a second in a large fleet.
  * Only serving replicas get slots, and a newcomer gets the last. One that is benched again and again gets none: as a leaf
- * it has half the traffic, and delays nobody below it. One thread at a time may use it.
+ * it has half the traffic, and delays nobody below it. While too few serve to carry the zone, as when it returns, the others
+ * get slots too. One thread at a time may use it.
  */
 final class ZoneTrees {
     private static final int FAN_OUT = Sources.STRIPES;
@@ -36,10 +37,14 @@ final class ZoneTrees {
     /** With a tenth as leaves in every tree, fewer than half of the others have a fifth child. */
     private static final int MAX_SPARED_PERCENT = 10;
 
+    /** A forwarder with this many children sends half as much again as it receives. With more, it would be late and be benched. */
+    private static final int MOST_CHILDREN = 6;
+
     /** How often each live replica has stopped serving. */
     private final Map<String, Integer> benchings = new TreeMap<>();
 
     private Set<String> servingBefore = Set.of();
+    private boolean allForward;
     private final List<String> slots = new ArrayList<>();
     private final List<Map<String, String>> parentsByStripe = Stream.<Map<String, String>>generate(HashMap::new)
             .limit(Sources.STRIPES)
@@ -50,11 +55,7 @@ final class ZoneTrees {
         Map<String, Peer> live = new TreeMap<>();
         replicas.forEach(replica -> live.put(replica.id(), replica));
         countBenchings(live.keySet(), serving);
-        Set<String> spared = slowest(live.size() * MAX_SPARED_PERCENT / 100);
-        List<String> fit = live.keySet().stream()
-                .filter(replica -> serving.contains(replica) && !spared.contains(replica))
-                .toList();
-        fillSlots(fit.isEmpty() ? List.copyOf(live.keySet()) : fit);
+        fillSlots(forwarders(live.keySet(), serving));
         IntStream.range(0, slots.isEmpty() ? 0 : Sources.STRIPES).forEach(stripe -> grow(stripe, live.keySet()));
 
         Map<String, List<Sources.Parent>> plan = new LinkedHashMap<>();
@@ -72,6 +73,18 @@ final class ZoneTrees {
             plan.put(replica, parents);
         }
         return plan;
+    }
+
+    /** Once all forward, they go on until nearly all serve, so that the trees stand still while a zone returns. */
+    private List<String> forwarders(Set<String> live, Set<String> serving) {
+        int few = live.size() * MAX_SPARED_PERCENT / 100;
+        Set<String> spared = slowest(few);
+        List<String> able =
+                live.stream().filter(replica -> !spared.contains(replica)).toList();
+        List<String> fit = able.stream().filter(serving::contains).toList();
+        boolean tooFew = fit.isEmpty() || (live.size() - 1) * Sources.STRIPES > fit.size() * MOST_CHILDREN;
+        allForward = tooFew || (allForward && able.size() - fit.size() > Math.max(1, few));
+        return allForward ? able : fit;
     }
 
     /** The counts are halved whenever they reach the fleet's size, so old ones fade. */

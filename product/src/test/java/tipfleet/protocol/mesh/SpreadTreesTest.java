@@ -3,6 +3,7 @@ package tipfleet.protocol.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +145,38 @@ class SpreadTreesTest {
         Map<String, Sources> plan = plan(replicas);
         assertSound(plan, replicas);
         assertThat(stripesSent(plan)).doesNotContainKey(slow);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 133})
+    void theFirstToServeInAReturningZoneDoNotForwardForAllTheRest(int size) {
+        List<Peer> replicas = replicas(size);
+        List<Peer> inOrderOfReturn = new ArrayList<>(replicas);
+        Collections.shuffle(inOrderOfReturn, new SplittableRandom(1));
+        Map<String, Sources> first = trees.plan(List.of(FEED), replicas, Set.of());
+
+        for (int serving = 1; serving <= size; serving++) {
+            Map<String, Sources> plan = trees.plan(List.of(FEED), replicas, ids(inOrderOfReturn.subList(0, serving)));
+
+            assertSound(plan, replicas);
+            assertThat(stripesSent(plan).values()).allMatch(stripes -> stripes <= 6);
+            if (serving < 0.9 * size) {
+                plan.forEach((id, sources) ->
+                        assertThat(sources.parents()).isEqualTo(first.get(id).parents()));
+            }
+        }
+    }
+
+    @Test
+    void survivorsDoNotForwardForMostOfTheirZoneWhileThatCatchesUp() {
+        List<Peer> replicas = replicas(100);
+        List<Peer> survivors = replicas.subList(0, 40);
+        plan(survivors);
+
+        Map<String, Sources> plan = trees.plan(List.of(FEED), replicas, ids(survivors));
+
+        assertSound(plan, replicas);
+        assertThat(stripesSent(plan).values()).allMatch(stripes -> stripes <= 5);
     }
 
     /** Returns the plan while it is benched. */
