@@ -45,6 +45,18 @@ public record Sources(
         this(relays, serving, feeds, List.of(), List.of(), null);
     }
 
+    /** The replicas among the relays that are not known to serve. When many return at once, these are a replica's fellows. */
+    public List<Peer> fellows() {
+        return relays.stream()
+                .filter(peer -> !serving.contains(peer) && !feeds.contains(peer))
+                .toList();
+    }
+
+    /** Whether most of the relays are catching up, while other replicas serve. */
+    public boolean areReturning() {
+        return !serving.isEmpty() && fellows().size() > serving.size();
+    }
+
     public Sources withParents(List<Parent> pushers) {
         return new Sources(relays, serving, feeds, pushers, distant, rosterParent);
     }

@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Sources;
 
 /**
- * Asks the archive before the peers while a replica is far behind, since those have no time to spare when a zone returns. They get the blocks
- * that it fails to supply, and all blocks while it is slow. The importer's thread owns it.
+ * Asks the archive before the peers while a replica is far behind, since those have queries to answer. They get the blocks that it fails to
+ * supply, and all blocks while it is slow. Replicas that return together feed each other instead, since all their downloads would slow the
+ * archive for the queries too. The importer's thread owns it.
  */
 final class ArchiveFirst {
     private static final long MOST_BYTES_FROM_PEERS = 100_000_000;
@@ -26,23 +28,39 @@ final class ArchiveFirst {
 
     private static final Duration PAUSE_WHEN_SLOW = Duration.ofSeconds(30);
 
+    /** After a pause or a partition, the chain comes before the sources that say who else is returning. */
+    private static final Duration WAIT_FOR_SOURCES = Duration.ofSeconds(1);
+
     private final ArchiveFetcher.Source archive;
     private final LongSupplier clock;
     private final Set<BlockInfo> asked = new HashSet<>();
     private final Map<BlockInfo, Long> dueNanos = new HashMap<>();
     private long pausedUntilNanos;
     private boolean farBehind;
+    private boolean keptUp;
+    private long sourcesDueNanos;
+    private boolean amongFellows;
 
     ArchiveFirst(ArchiveFetcher.Source archive, LongSupplier clock) {
         this.archive = archive;
         this.clock = clock;
         pausedUntilNanos = clock.getAsLong();
+        sourcesDueNanos = pausedUntilNanos;
+    }
+
+    void sourcesChanged(Sources sources) {
+        amongFellows = sources.areReturning();
+        sourcesDueNanos = clock.getAsLong();
     }
 
     /** Takes the old blocks that are missing. */
     void want(List<BlockInfo> old) {
         asked.retainAll(old);
         farBehind = old.stream().mapToLong(BlockInfo::sizeBytes).sum() > MOST_BYTES_FROM_PEERS;
+        if (farBehind && keptUp) {
+            sourcesDueNanos = clock.getAsLong() + WAIT_FOR_SOURCES.toNanos();
+        }
+        keptUp = old.isEmpty();
     }
 
     /** Whether this block is left to the archive for now. Starts its download if its turn has come. */
@@ -53,7 +71,10 @@ final class ArchiveFirst {
         } else if (dueNanos.containsKey(block)) {
             return true;
         }
-        return farBehind && !asked.contains(block) && (dueNanos.size() >= AT_ONCE || start(block));
+        return farBehind
+                && !amongFellows
+                && !asked.contains(block)
+                && (clock.getAsLong() - sourcesDueNanos < 0 || dueNanos.size() >= AT_ONCE || start(block));
     }
 
     private boolean start(BlockInfo block) {

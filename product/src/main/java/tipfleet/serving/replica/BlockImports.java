@@ -17,6 +17,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.replica.BlockRoles;
 import tipfleet.protocol.replica.ImportPlan;
@@ -71,6 +72,10 @@ final class BlockImports {
     /** Takes entries of the settled log that the chain has forgotten. */
     void learn(List<Settled> page) {
         unapplied = Stream.concat(unapplied.stream(), page.stream()).toList();
+    }
+
+    void sourcesChanged(Sources sources) {
+        fetcher.sourcesChanged(sources);
     }
 
     /** Takes the newest chain, and the one that is on this replica's disk. */

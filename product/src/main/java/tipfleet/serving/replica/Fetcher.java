@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.disk.DiskFullException;
 import tipfleet.storage.disk.Eviction;
@@ -89,6 +90,10 @@ final class Fetcher {
         roomMaker = new RoomMaker(store, threads, clock);
         archiveFirst = new ArchiveFirst(this::fromArchiveAlone, clock);
         pausedUntilNanos = clock.getAsLong();
+    }
+
+    void sourcesChanged(Sources sources) {
+        archiveFirst.sourcesChanged(sources);
     }
 
     /** Makes the running downloads match the wanted blocks, which are in order of urgency. */

@@ -159,7 +159,10 @@ final class Importer implements AutoCloseable {
 
     void sourcesChanged(Sources sources) {
         witness.sourcesChanged(sources);
-        thenPlan(() -> logReader.peers(PeerWitness.bestInformed(sources)));
+        thenPlan(() -> {
+            logReader.peers(PeerWitness.bestInformed(sources));
+            imports.sourcesChanged(sources);
+        });
     }
 
     void storeDamaged() {

@@ -227,8 +227,8 @@ final class Replica implements AutoCloseable {
             proved = true;
             wakeUpkeep();
         }
-        if (session.gate().ready()) {
-            relay.yieldToQueries();
+        if (session.gate().ready() || progress.catchingUp()) {
+            relay.yieldToQueries(session.gate().ready());
         }
         source.importsFirst.setLacking(progress.lacks(store::has));
         String status = report.update(progress);

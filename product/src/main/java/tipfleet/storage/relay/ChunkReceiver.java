@@ -21,6 +21,7 @@ final class ChunkReceiver {
     private final DeltaBases bases;
     private final RelayMetrics metrics;
     private long liveChunkNanos = System.nanoTime();
+    private long oldChunkNanos = liveChunkNanos;
 
     /** @param downloads a view of those under way, by digest */
     ChunkReceiver(
@@ -41,6 +42,11 @@ final class ChunkReceiver {
     /** When a chunk of a live block was last written. */
     long liveChunkNanos() {
         return liveChunkNanos;
+    }
+
+    /** The same for an old block. */
+    long oldChunkNanos() {
+        return oldChunkNanos;
     }
 
     /** Gives a new download what was pushed before it began. */
@@ -148,7 +154,11 @@ final class ChunkReceiver {
 
     private void gained(Download download, OfferedBlock share, int chunk) {
         download.newsNanos = System.nanoTime();
-        liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
+        if (download.urgency == Urgency.LIVE) {
+            liveChunkNanos = download.newsNanos;
+        } else {
+            oldChunkNanos = download.newsNanos;
+        }
         scheduler.held(share.digest, chunk);
         uploads.gained(share, chunk);
     }

@@ -20,6 +20,9 @@ final class Download {
     final long startNanos = System.nanoTime();
     long newsNanos = startNanos;
 
+    /** How much longer than usual it waits for replicas that are catching up too, before it asks one that serves. */
+    long fellowsLeadNanos;
+
     /** Null until a source has sent the manifest. */
     @Nullable
     OfferedBlock share;

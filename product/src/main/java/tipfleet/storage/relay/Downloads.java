@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
@@ -35,6 +34,12 @@ final class Downloads implements Connection.Handler {
     /** An old block is asked of one serving source, since each would hash the whole file, and of one more after each wait. */
     private static final Duration NEXT_SOURCE_AFTER = Duration.ofMillis(250);
 
+    /**
+     * Replicas that return together ask each other for an old block, and a serving peer only after a random wait of up to this much more.
+     * Short waits are rare, so a few fetch the block, and its chunks reach the rest before their waits end.
+     */
+    private static final Duration LONGEST_FELLOWS_LEAD = Duration.ofSeconds(2);
+
     /** Longer than a block's first chunks take to cross a fleet, since the whole fleet may then dial the feeds. */
     private static final Duration ASK_FEEDS_AFTER = Duration.ofMillis(600);
 
@@ -51,7 +56,8 @@ final class Downloads implements Connection.Handler {
     private final ChunkReceiver receiver;
     private final Pushes pushes;
     private final Parents parents = new Parents();
-    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom());
+    private final SplittableRandom random = new SplittableRandom();
+    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(random);
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
     private final Runnable requestSoon;
     private boolean ticking;
@@ -158,6 +164,7 @@ final class Downloads implements Connection.Handler {
                     "block " + download.block + " is being fetched already, or too many others are"));
         } else if (!download.result.isDone()) {
             downloads.put(download.block.digest(), download);
+            download.fellowsLeadNanos = (long) (Math.sqrt(random.nextDouble()) * LONGEST_FELLOWS_LEAD.toNanos());
             metrics.fetches.set(downloads.size());
             scheduler.want(download.block.digest(), download.chunkCount(), download.urgency);
             receiver.takeHeldChunks(download);
@@ -184,13 +191,13 @@ final class Downloads implements Connection.Handler {
         }
         if (download.result.isCompletedExceptionally()) {
             uploads.withdraw(download.share);
-        } else if (download.urgency == Urgency.LIVE) {
+            return;
+        }
+        if (download.urgency == Urgency.LIVE) {
             metrics.receiveSeconds.observe((download.newsNanos - download.startNanos) / 1e9);
             metrics.syncSeconds.observe((System.nanoTime() - download.newsNanos) / 1e9);
-            uploads.unpinSoon(download.share);
-        } else {
-            uploads.unpin(download.share);
         }
+        uploads.unpinSoon(download.share);
     }
 
     private void sourcesChanged() {
@@ -218,15 +225,17 @@ final class Downloads implements Connection.Handler {
         if (!needsMesh(download)) {
             return;
         }
-        if (download.urgency == Urgency.LIVE) {
-            links.connected().stream()
-                    .filter(source -> !download.asked.contains(source))
-                    .forEach(source -> ask(download, source));
-        } else if (download.asked.isEmpty()) {
-            Stream.concat(nextSource(download).stream(), links.others().stream())
-                    .distinct()
-                    .forEach(source -> ask(download, source));
+        boolean returning = isAmongFellows();
+        if (download.urgency == Urgency.CATCH_UP && download.asked.isEmpty() && !returning) {
+            nextSource(download).ifPresent(source -> ask(download, source));
         }
+        (download.urgency == Urgency.LIVE && !returning ? links.connected() : links.others())
+                .stream().filter(source -> !download.asked.contains(source)).forEach(source -> ask(download, source));
+    }
+
+    /** Whether this replica and most of its sources are catching up. Those that serve then have the load of the missing ones too. */
+    private boolean isAmongFellows() {
+        return !uploads.yieldsToQueries() && links.areReturning();
     }
 
     private Optional<Connection> nextSource(Download download) {
@@ -265,7 +274,7 @@ final class Downloads implements Connection.Handler {
 
     private void askMoreIfStuck(Download download) {
         long quietNanos = System.nanoTime() - download.newsNanos;
-        if (quietNanos < NEXT_SOURCE_AFTER.toNanos() || !needsMesh(download)) {
+        if (!isStuck(download, quietNanos) || !needsMesh(download)) {
             return;
         }
         nextSource(download).ifPresent(source -> ask(download, source));
@@ -278,6 +287,17 @@ final class Downloads implements Connection.Handler {
         if (quietNanos > ASK_AGAIN_AFTER.toNanos() && !scheduler.isOnOffer(download.block.digest())) {
             List.copyOf(download.asked).forEach(source -> ask(download, source));
         }
+    }
+
+    /** An old block that is on offer is only waiting its turn, as long as others arrive. */
+    private boolean isStuck(Download download, long quietNanos) {
+        if (download.urgency == Urgency.LIVE) {
+            return quietNanos >= NEXT_SOURCE_AFTER.toNanos();
+        }
+        long patienceNanos = NEXT_SOURCE_AFTER.toNanos() + (isAmongFellows() ? download.fellowsLeadNanos : 0);
+        return quietNanos >= patienceNanos
+                && (System.nanoTime() - receiver.oldChunkNanos() >= patienceNanos
+                        || !scheduler.isOnOffer(download.block.digest()));
     }
 
     private boolean isStarved(Download download) {

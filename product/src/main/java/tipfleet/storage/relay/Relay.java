@@ -76,7 +76,7 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.LIVE);
     }
 
-    /** Like {@link #fetch}, for history: from a serving peer, throttled, and behind every live block. */
+    /** Like {@link #fetch}, for history: throttled by peers that serve, and behind every live block. */
     public CompletableFuture<Void> fetchOld(BlockInfo block, Path staging) {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
@@ -109,9 +109,9 @@ public final class Relay implements AutoCloseable {
         loop.execute(() -> offer(share));
     }
 
-    /** From now on, old blocks get only this machine's spare time. Until then, replicas that start together feed each other. */
-    public void yieldToQueries() {
-        uploads.yieldToQueries();
+    /** Says whether old blocks get only this machine's spare time. Replicas that catch up together have none, and must feed each other. */
+    public void yieldToQueries(boolean yields) {
+        uploads.yieldToQueries(yields);
     }
 
     /** Sets the pace of pushes. At 0, which is the default, it follows the replicas' reports of stalls. */

@@ -95,7 +95,12 @@ final class SourceLinks {
                 .toList();
     }
 
-    /** The connected sources that are not known to serve. When many replicas return at once, these are their fellows. */
+    /** See {@link Sources#areReturning}. */
+    boolean areReturning() {
+        return sources.areReturning();
+    }
+
+    /** The connected sources that are not known to serve: this replica's {@linkplain Sources#fellows fellows}, and feeds. */
     List<Connection> others() {
         return connections(sources.relays().stream()
                 .filter(peer -> !sources.serving().contains(peer))

@@ -28,7 +28,7 @@ final class Uploads implements Connection.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
     private static final int MAX_WAITING_REQUESTS = 16_384;
 
-    /** A new file stays open this long, for sinks that hear of its block late. Opening it again means hashing it. */
+    /** A file that has just come stays open this long, for sinks that hear of its block late. Opening it again means hashing it. */
     private static final Duration LINGER = Duration.ofSeconds(3);
 
     private record Waiting(Connection sink, Message.Request request) {}
@@ -56,8 +56,12 @@ final class Uploads implements Connection.Handler {
     }
 
     /** Any thread may call it. */
-    void yieldToQueries() {
-        answersQueries = true;
+    void yieldToQueries(boolean yields) {
+        answersQueries = yields;
+    }
+
+    boolean yieldsToQueries() {
+        return answersQueries;
     }
 
     void accepted(Channel channel) {
@@ -89,7 +93,7 @@ final class Uploads implements Connection.Handler {
         loop.after(LINGER.toNanos(), () -> unpin(share));
     }
 
-    void unpin(OfferedBlock share) {
+    private void unpin(OfferedBlock share) {
         share.pinned = false;
         withdrawIfUnused(share);
     }

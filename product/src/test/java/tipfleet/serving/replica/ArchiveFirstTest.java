@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.store.StoreSettings;
@@ -108,6 +112,31 @@ class ArchiveFirstTest {
         wantOld(mixed);
 
         assertThat(askedOfPeers).isEmpty();
+    }
+
+    @Test
+    void replicasThatReturnTogetherLeaveTheArchiveToQueries() {
+        wantOld(List.of());
+        wantOld(blocks);
+        List<Peer> relays = IntStream.range(0, 8)
+                .mapToObj(n -> new Peer("replica-" + n, new Endpoint("host", n + 1), new Endpoint("host", n + 1)))
+                .toList();
+        fetcher.sourcesChanged(new Sources(relays, relays.subList(5, 8)));
+        wantOld(blocks);
+
+        assertThat(askedOfPeers).isEqualTo(blocks);
+        assertThat(archiveCalls).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatReturnsAndHearsOfNoOthersAsksTheArchiveAfterASecond() {
+        wantOld(List.of());
+        wantOld(blocks);
+        nowNanos += Timing.SECOND;
+        wantOld(blocks);
+
+        assertThat(askedOfPeers).isEmpty();
+        assertThat(archiveCalls).hasSize(4);
     }
 
     private void wantOld(List<BlockInfo> old) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -206,6 +207,29 @@ class RelayTest {
 
         assertArrives(fetch, replica, BLOCK);
         assertThat(rotten.metric("sent_bytes")).isZero();
+    }
+
+    @Test
+    void aZoneThatReturnsAsksFewOfTheSurvivorsForEachOldBlock() throws IOException {
+        Set<Connection> askers = ConcurrentHashMap.newKeySet();
+        Peer survivor = fleet.scriptedSource(source(BLOCK.bytes(), 21).andThen((sink, _) -> askers.add(sink)));
+        List<Node> zone =
+                IntStream.range(0, 24).mapToObj(n -> fleet.node("replica-" + n)).toList();
+        Map<String, Sources> plan =
+                Topology.plan(List.of(), zone.stream().map(node -> node.peer).toList(), Set.of());
+        for (Node node : zone) {
+            List<Peer> relays = new ArrayList<>(plan.get(node.peer.id()).relays());
+            relays.add(survivor);
+            node.relay.sources(new Sources(relays, List.of(survivor)));
+        }
+        await().atMost(EVENTUALLY).until(() -> zone.stream().allMatch(node -> node.metric("sources") == 6));
+
+        List<CompletableFuture<Void>> fetches = zone.stream()
+                .map(node -> node.relay.fetchOld(BLOCK.info(), node.path(BLOCK)))
+                .toList();
+
+        IntStream.range(0, zone.size()).forEach(n -> assertArrives(fetches.get(n), zone.get(n), BLOCK));
+        assertThat(askers).hasSizeLessThan(zone.size() * 3 / 4);
     }
 
     @Test
