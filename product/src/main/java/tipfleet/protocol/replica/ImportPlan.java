@@ -83,6 +83,7 @@ public record ImportPlan(
         selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
         if (!caughtUp && !logGap && unapplied.size() < MAX_BACKLOG) {
             selectPushed(chain, wanted, limits);
+            selectNextToSettle(chain, needed, wanted);
         }
 
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
@@ -179,6 +180,16 @@ public record ImportPlan(
                 .map(Registered::block)
                 .takeWhile(wanted::fits)
                 .forEach(wanted::add);
+    }
+
+    /** Each new tip settles another block. A replica that fetched those only then would stay just behind, and never begin on the rest. */
+    private static void selectNextToSettle(Chain chain, List<Settled> unapplied, Selection wanted) {
+        if (unapplied.stream().allMatch(entry -> wanted.blocks.contains(entry.block()))) {
+            chain.tipBranch().stream()
+                    .map(Registered::block)
+                    .takeWhile(wanted::fits)
+                    .forEach(wanted::add);
+        }
     }
 
     private static Holdings holdings(Chain chain, StoreContents contents, Set<BlockInfo> files, boolean complete) {

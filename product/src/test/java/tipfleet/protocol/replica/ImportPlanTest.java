@@ -150,13 +150,14 @@ class ImportPlanTest {
     }
 
     @Test
-    void replicaThatIsBehindKeepsTheBlocksThatArePushedMeanwhile() {
+    void replicaThatIsBehindKeepsPushedBlocksAndFetchesThoseThatWillSettleNext() {
         BlockInfo missed = chain.serve(chain.add(null));
-        BlockInfo tip = chain.serve(chain.add(chain.serve(chain.add(missed))));
+        BlockInfo nextToSettle = chain.serve(chain.add(missed));
+        BlockInfo tip = chain.serve(chain.add(nextToSettle));
         BlockInfo pushed = chain.add(tip);
 
         assertThat(plan().holdings()).isNull();
-        assertThat(plan().fetch()).containsExactly(missed, tip, pushed);
+        assertThat(plan().fetch()).containsExactly(missed, tip, pushed, nextToSettle);
         assertThat(plan(tip, pushed).discard()).isEmpty();
     }
 
