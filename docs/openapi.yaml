@@ -374,9 +374,9 @@ paths:
     get:
       operationId: searchLogs
       tags: [queries]
-      summary: A page of a contract's logs, newest first
+      summary: A page of logs, newest first. Give an address, a topic or both
       parameters:
-        - {name: address, in: query, required: true, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
+        - {name: address, in: query, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
         - {name: topic0, in: query, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
         - {name: topic1, in: query, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
         - {name: topic2, in: query, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
@@ -1175,7 +1175,7 @@ components:
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Absence'}}}
     TooMuch:
-      description: Ask for less, as the message says. `too_many_assets` names its block. `too_slow` depends on time, and names none.
+      description: Ask for less, as the message says. `too_many_assets` names its block. `too_slow` depends on time, and `not_indexed` on an operator, so they name none.
       headers:
         Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
         Ledger-Epoch: {schema: {type: integer}}

@@ -59,7 +59,7 @@ class ChaosIT {
         assertThat(chaos.out()).startsWith(again.out());
     }
 
-    /** The first deep fork comes after about 15 s, and the second after 30. */
+    /** The first deep fork comes after about 15 s, and the second after 30. The blocks have logs, and the load searches them. */
     @Test
     void deepForksAreFollowedAmongFaults() throws Exception {
         Path script = Files.writeString(directory.resolve("script.txt"), """
@@ -68,7 +68,7 @@ class ChaosIT {
                 pause archive for 2s + 1s kill follower for 2s
                 """);
 
-        Launcher.Result chaos = play(script, "--deep-forks", "--block-interval=100ms");
+        Launcher.Result chaos = play(script, "--deep-forks", "--block-interval=100ms", "--tokens");
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
         assertThat(chaos.err()).contains("followed a fork of 17 blocks");

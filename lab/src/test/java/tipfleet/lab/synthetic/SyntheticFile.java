@@ -13,14 +13,15 @@ import tipfleet.runtime.os.Units;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.StateMarks;
 
-/** Prints a synthetic ledger for {@code bench/import}. The arguments are the count of blocks, their size, and "json" or "binary". */
+/** Prints a synthetic ledger for {@code bench/import}. The arguments are the count of blocks, their size, "json" or "binary", and whether they move tokens. */
 final class SyntheticFile {
     private SyntheticFile() {}
 
     public static void main(String[] arguments) throws IOException {
         SyntheticLedger ledger =
                 new SyntheticLedger(LedgerSettings.of(1, Units.bytes(arguments[1]), Duration.ofSeconds(2))
-                        .withForkPercent(0));
+                        .withForkPercent(0)
+                        .withTokens(arguments.length > 3 && Boolean.parseBoolean(arguments[3])));
         try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
             for (int index = 0; index < Integer.parseInt(arguments[0]); index++) {
                 StateMarks marks = new StateMarks(index == 0, 0, 0);

@@ -106,7 +106,7 @@ final class Actions {
             }
         }
         return LogPattern.of(
-                form.require("address", text -> AnyOf.of(BlockMember.ADDRESS, List.of(text))),
+                form.get("address", text -> AnyOf.of(BlockMember.ADDRESS, List.of(text))),
                 place -> form.get("topic" + place, text -> AnyOf.of(1 + place, List.of(text))));
     }
 
