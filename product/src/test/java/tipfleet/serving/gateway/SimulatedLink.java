@@ -172,35 +172,42 @@ final class SimulatedLink implements CallLink {
         turnScheduled = false;
         turnWanted = false;
         clock.sent(fleet.nowNanos);
-        fleet.after(oneWayNanos, () -> replica.whenRunning(() -> serve(frame)));
+        long nanos = SimulatedReplica.FRAME_NANOS
+                + frame.stream().mapToLong(Item::nanos).sum();
+        long calledNanos =
+                frame.stream().filter(Item::isCall).mapToLong(Item::nanos).sum();
+        long seenNanos = (long) (SimulatedReplica.SEEN_SHARE * calledNanos);
+        fleet.after(
+                oneWayNanos,
+                () -> replica.whenRunning(() -> {
+                    showLife(replies);
+                    replica.work(nanos - seenNanos, () -> serve(frame, seenNanos));
+                }));
     }
 
-    private void serve(List<Item> frame) {
+    /** Only now does the replica count the frame's calls. */
+    private void serve(List<Item> frame, long nanos) {
         long arrivedNanos = fleet.nowNanos;
         long turnNanos = replica.bookSlot();
         List<Item> calls = frame.stream().filter(Item::isCall).toList();
         calls.forEach(_ -> account.received());
-        showLife(replies);
-        replica.work(
-                SimulatedReplica.FRAME_NANOS
-                        + frame.stream().mapToLong(Item::nanos).sum(),
-                () -> {
-                    replies++;
-                    calls.forEach(_ -> account.settle());
-                    LinkWindow told = account.window();
-                    long waitNanos = Math.max(0, turnNanos - fleet.nowNanos);
-                    long heldNanos = fleet.nowNanos - arrivedNanos;
-                    fleet.after(oneWayNanos, () -> {
-                        clock.heard(fleet.nowNanos);
-                        clock.receipt(waitNanos, heldNanos);
-                        clock.setFull(replica.isFull());
-                        window = told;
-                        ready = true;
-                        frame.forEach(item -> item.replied().run());
-                        heard.run();
-                        scheduleTurn();
-                    });
-                });
+        replica.workNext(nanos, () -> {
+            replies++;
+            calls.forEach(_ -> account.settle());
+            LinkWindow told = account.window();
+            long waitNanos = Math.max(0, turnNanos - fleet.nowNanos);
+            long heldNanos = fleet.nowNanos - arrivedNanos;
+            fleet.after(oneWayNanos, () -> {
+                clock.heard(fleet.nowNanos);
+                clock.receipt(waitNanos, heldNanos);
+                clock.setFull(replica.isFull());
+                window = told;
+                ready = true;
+                frame.forEach(item -> item.replied().run());
+                heard.run();
+                scheduleTurn();
+            });
+        });
     }
 
     private void showLife(long untilAfterReplies) {

@@ -3,6 +3,7 @@ package tipfleet.serving.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,19 @@ class SimulatedOverloadTest {
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 6", "1, 90"})
     void threeTimesTheCapacityGetsTimelyAnswersAndPromptRefusalsAndCalmReturns(int zones, int gatewaysEach) {
-        var fleet = new SimulatedFleet(seed, zones, 8, gatewaysEach);
+        assertCopesWithASurge(new SimulatedFleet(seed, zones, 8, gatewaysEach));
+    }
+
+    @Test
+    void aFleetOfUnequalReplicasCopesWithThreeTimesItsCapacity() {
+        var random = new SplittableRandom(seed);
+        var fleet = new SimulatedFleet(seed, 1, random.nextInt(5, 9), random.nextInt(1, 9));
+        fleet.replicas.forEach(replica -> replica.speed = random.nextDouble(0.5, 1.5));
+
+        assertCopesWithASurge(fleet);
+    }
+
+    private static void assertCopesWithASurge(SimulatedFleet fleet) {
         double capacity = fleet.capacity();
         fleet.run(2, USUAL * capacity);
         long callsBefore = sum(fleet.replicas, replica -> replica.calls);

@@ -4,6 +4,7 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import tipfleet.serving.link.Slots;
 import tipfleet.serving.link.WindowSizer;
@@ -21,6 +22,9 @@ final class SimulatedReplica {
 
     /** Of the calls with a key, those that need a search of the owner's disk. */
     static final double OLD_SHARE = 0.55;
+
+    /** Of a call's time, what passes once the replica has read it. Its packets take the rest, before that. */
+    static final double SEEN_SHARE = 0.5;
 
     static final double ARCHIVE_SHARE = 0.4;
 
@@ -47,7 +51,7 @@ final class SimulatedReplica {
 
     private final SimulatedFleet fleet;
     private final Slots slots;
-    private final Queue<Work> queue = new ArrayDeque<>();
+    private final Deque<Work> queue = new ArrayDeque<>();
     private final Queue<Runnable> held = new ArrayDeque<>();
     private boolean paused;
     private boolean working;
@@ -105,6 +109,7 @@ final class SimulatedReplica {
     /** Returns when the link may send its next frame. */
     long bookSlot() {
         frames++;
+        windows.setFull(isFull());
         return slots.book(Slots.lengthNanos(idleShare, windows.callNanos()), fleet.nowNanos);
     }
 
@@ -114,6 +119,11 @@ final class SimulatedReplica {
             rest();
             startNext();
         }
+    }
+
+    /** Goes on with the work that has just ended, before any other. */
+    void workNext(long nanos, Runnable done) {
+        queue.addFirst(new Work(nanos, done));
     }
 
     private void offerBlock() {

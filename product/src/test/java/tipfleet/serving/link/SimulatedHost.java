@@ -274,6 +274,7 @@ final class SimulatedHost {
 
         private void serve(List<Attempt> calls) {
             long turnNanos = nowNanos;
+            windows.setFull(idleShare < 0.07);
             long nextNanos = slots.book(Slots.lengthNanos(idleShare, windows.callNanos()), nowNanos);
             for (Attempt call : calls) {
                 if (!call.resumed()) {
