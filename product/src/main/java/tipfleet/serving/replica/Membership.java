@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.roster.MassReturn;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.protocol.roster.Site;
@@ -22,6 +23,7 @@ final class Membership {
     private final String self;
     private final SearchLinks peers;
     private final OwnerTracker tracker = new OwnerTracker();
+    private final MassReturn massReturn;
     private volatile Roster roster = Roster.EMPTY;
 
     private Owners owners = Owners.NONE;
@@ -31,6 +33,7 @@ final class Membership {
     Membership(String self, SearchLinks peers) {
         this.self = self;
         this.peers = peers;
+        massReturn = new MassReturn(self);
     }
 
     /** Never blocks. Returns whether the fleet has shrunk, so that shards may need a stand-in at once. */
@@ -60,6 +63,9 @@ final class Membership {
                 .filter(entry -> !anyServes || entry.state() == ReplicaState.SERVING)
                 .map(RosterEntry::id)
                 .toList();
+        if (massReturn.isUnderWay(replicas)) {
+            store.upkeep().refillsWithMany();
+        }
         if (!ranked.equals(owners) || !present.equals(live) || !keepingUp.equals(active)) {
             live = present;
             owners = ranked;

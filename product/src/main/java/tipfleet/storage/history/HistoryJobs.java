@@ -195,10 +195,14 @@ public final class HistoryJobs {
     }
 
     /** How long {@link #refill}'s thread should rest after downloading so much. Only that thread may ask. */
-    public Duration restAfter(long downloadedBytes, Duration took) {
-        return !history.timing.paced() || !duties().isActive()
-                ? Duration.ZERO
-                : refillPace.restAfter(downloadedBytes, took);
+    public Duration restAfter(long downloadedBytes, Duration took, boolean warming) {
+        boolean hurries = (warming || !duties().isActive()) && !refillPace.isAmongMany();
+        return hurries || !history.timing.paced() ? Duration.ZERO : refillPace.restAfter(downloadedBytes, took);
+    }
+
+    /** See {@link RefillPace#setAmongMany}. */
+    public void refillsWithMany() {
+        refillPace.setAmongMany(true);
     }
 
     /** Whether sealed blocks are worth downloading while there is room. */

@@ -3,13 +3,19 @@ package tipfleet.storage.refill;
 import java.time.Duration;
 
 /**
- * Paces the downloads that restore a replica's share, so that they slow neither its queries nor the archive. Pure.
+ * Paces the downloads that restore a replica's share, so that they slow neither its queries nor the archive. Pure; the downloading thread owns it.
  *
  * <p>A change of the fleet starts them on most replicas in the same second. Each therefore spreads its backlog over the same
  * time: when a tenth of 400 replicas is lost with 20 GB, the archive is asked for about 1 GB a second, and not for all at once.
  */
 public final class RefillPace {
     static final Duration SPREAD = Duration.ofSeconds(40);
+
+    /** A zone of 133 then takes 1.3 GB a second. At several times that, an archive of 40 hosts was too slow for the queries. */
+    private static final long BYTES_PER_SECOND_AMONG_MANY = 10_000_000;
+
+    /** A very large disk would take days at that rate. */
+    private static final Duration LONGEST_AMONG_MANY = Duration.ofHours(1);
 
     private static final int BATCHES_PER_SECOND = 5;
 
@@ -19,7 +25,9 @@ public final class RefillPace {
         /** Searches of it take a hop meanwhile. The compiler leaves a new process no idle time for minutes. */
         FIRST_COPY(10_000_000),
         /** Queries are reading it in the archive, where two searches cost as much as its download. */
-        SEARCHED(40_000_000);
+        SEARCHED(40_000_000),
+        /** The replica does not serve without it. It is a few hundred megabytes, and is slowed only among many. */
+        ESSENTIAL(20_000_000);
 
         private final long leastBytesPerSecond;
 
@@ -33,6 +41,17 @@ public final class RefillPace {
 
     private long bytesPerSecond = Need.FURTHER_COPY.leastBytesPerSecond;
 
+    private volatile boolean amongMany;
+
+    /** Says whether a large part of the fleet is downloading while the rest serves. Any thread may call it. */
+    public void setAmongMany(boolean many) {
+        amongMany = many;
+    }
+
+    public boolean isAmongMany() {
+        return amongMany;
+    }
+
     /**
      * Sets the pace by what is left to fetch.
      *
@@ -43,6 +62,10 @@ public final class RefillPace {
         backlogBytes = missingBytes == 0 ? 0 : Math.max(backlogBytes, missingBytes);
         long wanted = backlogBytes == 0 ? Long.MAX_VALUE : backlogBytes / SPREAD.toSeconds();
         bytesPerSecond = Math.max(need.leastBytesPerSecond, Math.min(wanted, spareBytesPerSecond));
+        if (amongMany) {
+            long most = Math.max(BYTES_PER_SECOND_AMONG_MANY, backlogBytes / LONGEST_AMONG_MANY.toSeconds());
+            bytesPerSecond = need == Need.ESSENTIAL ? need.leastBytesPerSecond : Math.min(bytesPerSecond, most);
+        }
     }
 
     /** How much to fetch between two rests. */

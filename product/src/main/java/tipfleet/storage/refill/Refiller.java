@@ -144,9 +144,13 @@ public final class Refiller {
         boolean firstCopy = !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;
         Need need = !firstCopy ? Need.FURTHER_COPY : searched ? Need.SEARCHED : Need.FIRST_COPY;
         pressure.refillUrgent = need == Need.SEARCHED;
-        pace.update(plannedBytes(), Headroom.spareBytesPerSecond(), need);
+        boolean awaited = !duties.isActive() && lacksEssentials(catalog);
+        pace.update(plannedBytes(), Headroom.spareBytesPerSecond(), awaited ? Need.ESSENTIAL : need);
         List<Part> batch = nextBatch(duties);
         missingBytes = plannedBytes();
+        if (missingBytes == 0 && duties.isActive()) {
+            pace.setAmongMany(false);
+        }
         fetched.addAll(Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> files.download(part, catalog.shards())));
         return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;
     }
@@ -156,9 +160,9 @@ public final class Refiller {
         List<Part> batch = new ArrayList<>();
         long bytes = 0;
         while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
-            if (duties.isActive()
-                    ? bytes > pace.batchBytes()
-                    : toDownload.getFirst().tier() > Retention.EVERYONE) {
+            boolean isPaced = duties.isActive() || pace.isAmongMany();
+            if ((isPaced && bytes > pace.batchBytes())
+                    || (!duties.isActive() && toDownload.getFirst().tier() > Retention.EVERYONE)) {
                 break;
             }
             Wanted next = toDownload.removeFirst();

@@ -138,6 +138,11 @@ public final class Upkeep {
         return Gap.heights(Indexes.TOPICS, keeper.window().catalog());
     }
 
+    /** Says that many replicas are about to download their shares while others serve. This one then goes slowly until it has its own. */
+    public void refillsWithMany() {
+        history.refillsWithMany();
+    }
+
     /** The most sealed heights that any other index does not cover yet. */
     public long unindexedBlocks() {
         Catalog catalog = keeper.window().catalog();
@@ -174,10 +179,9 @@ public final class Upkeep {
             }
             step = step == TaskStep.IDLE && history.wantsSealedBlocks() ? cache.refill() : step;
             Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
-            if (!archiver.isWarming()) {
-                LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore, took)
-                        .toNanos());
-            }
+            long bytes = counters.downloadedBytes.sum() - downloadedBefore;
+            LockSupport.parkNanos(
+                    history.restAfter(bytes, took, archiver.isWarming()).toNanos());
             return step;
         } catch (IOException e) {
             archiver.warmed(sealedCount);

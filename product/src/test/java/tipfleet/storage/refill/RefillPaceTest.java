@@ -32,6 +32,15 @@ class RefillPaceTest {
     }
 
     @Test
+    void replicasThatReturnTogetherGoSlowlyHoweverIdleTheyAreButTakeAtMostAnHour() {
+        pace.setAmongMany(true);
+
+        assertThat(timeFor(400, 150 * MB, Need.ESSENTIAL)).hasSeconds(20);
+        assertThat(timeFor(4000, 150 * MB, Need.SEARCHED)).hasSeconds(400);
+        assertThat(timeFor(360_000, 150 * MB, Need.FIRST_COPY)).hasHours(1);
+    }
+
+    @Test
     void theTimeThatADownloadTookCountsAsRest() {
         pace.update(MB, 0, Need.FURTHER_COPY);
 
