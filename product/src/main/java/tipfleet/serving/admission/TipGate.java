@@ -40,6 +40,11 @@ public interface TipGate {
     /** Whether a query would be answered now. */
     boolean ready();
 
+    /** Whether the replica has yet to download most of its share of history. */
+    default boolean lacksShare() {
+        return false;
+    }
+
     /** Set once the store may be closed under the snapshots that were admitted. Nothing that is read from them then counts. */
     default @Nullable Refused closedFor() {
         return null;

@@ -22,6 +22,11 @@ public interface Backend {
     /** Whether a query would be answered now, as far as is known. */
     boolean ready();
 
+    /** Whether a replica has yet to download most of its share of history, so that other owners answer for less. */
+    default boolean lacksShare() {
+        return false;
+    }
+
     /** The port has refused a request for lack of time. It may sleep, since refusals too must leave imports theirs. */
     default void refusedUnread() {}
 

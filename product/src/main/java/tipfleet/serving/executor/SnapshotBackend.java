@@ -83,6 +83,11 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
+    public boolean lacksShare() {
+        return gate.lacksShare();
+    }
+
+    @Override
     public void refusedUnread() {
         source.importsFirst.overloaded(System.nanoTime());
         giveWayToImports(true);

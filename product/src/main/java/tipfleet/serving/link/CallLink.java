@@ -61,6 +61,9 @@ public interface CallLink extends AutoCloseable {
     /** Whether the link is open, and the replica has last said that it is ready. */
     boolean isReady();
 
+    /** Whether the replica has said that it has yet to download most of its share of history. */
+    boolean lacksShare();
+
     LedgerStatus ledger();
 
     /** What clients are told while the ledger is lost. */

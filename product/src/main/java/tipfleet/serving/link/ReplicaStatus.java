@@ -15,16 +15,20 @@ import tipfleet.serving.admission.TipGate.Refused;
 /**
  * What a replica tells its gateways about itself. The frame that carries it is also the receipt for a turn.
  *
+ * @param lacksShare whether it has yet to download most of its share of history. Only a ready replica says so
  * @param level the {@link FeatureLevel} that it answers at
  * @param lostRefusal what clients are told while the ledger is lost
  */
-record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lostRefusal) {
+record ReplicaStatus(boolean ready, boolean lacksShare, LedgerStatus ledger, int level, Refused lostRefusal) {
     static final ReplicaStatus UNKNOWN =
-            new ReplicaStatus(false, LedgerStatus.FOLLOWED, FeatureLevel.BASE, Refusals.LEDGER_LOST);
+            new ReplicaStatus(false, false, LedgerStatus.FOLLOWED, FeatureLevel.BASE, Refusals.LEDGER_LOST);
+
+    /** The first byte is 0 for unready, 1 for ready, or this. Release 0.8.0 takes any byte but 0 for ready. */
+    private static final int READY_WITHOUT_SHARE = 2;
 
     /** Reads a status, and tells the clock if it is a receipt. */
     static ReplicaStatus read(ByteBuf fields, LinkClock clock) {
-        boolean ready = fields.readBoolean();
+        int readiness = fields.readByte();
         boolean warns = fields.readBoolean();
         long coarseWaitNanos = MILLISECONDS.toNanos(fields.readByte());
         LedgerStatus ledger = LedgerStatus.of(warns, fields.readBoolean());
@@ -40,7 +44,7 @@ record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lost
         Refused lostRefusal = fields.isReadable()
                 ? new Refused(Refusals.LEDGER_LOST.code(), LinkFrames.readText(fields))
                 : Refusals.LEDGER_LOST;
-        return new ReplicaStatus(ready, ledger, level, lostRefusal);
+        return new ReplicaStatus(readiness != 0, readiness == READY_WITHOUT_SHARE, ledger, level, lostRefusal);
     }
 
     /** What a receipt tells a gateway of feature level 3: how long to wait, and how long the replica had its turn. */
@@ -48,7 +52,8 @@ record ReplicaStatus(boolean ready, LedgerStatus ledger, int level, Refused lost
 
     void write(ByteBuf out, boolean isReceipt, @Nullable Times times) {
         int start = LinkFrames.begin(out, LinkFrames.STATUS);
-        out.writeBoolean(ready).writeBoolean(ledger.warns()).writeByte(0);
+        out.writeByte(!ready ? 0 : lacksShare ? READY_WITHOUT_SHARE : 1);
+        out.writeBoolean(ledger.warns()).writeByte(0);
         out.writeBoolean(ledger == LedgerStatus.LOST).writeByte(level).writeBoolean(isReceipt);
         if (times != null) {
             out.writeInt((int) NANOSECONDS.toMicros(times.waitNanos()));

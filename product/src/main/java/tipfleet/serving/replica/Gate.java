@@ -98,6 +98,11 @@ final class Gate implements TipGate {
     }
 
     @Override
+    public boolean lacksShare() {
+        return store.lacksShare();
+    }
+
+    @Override
     public @Nullable Refused closedFor() {
         return closedFor;
     }

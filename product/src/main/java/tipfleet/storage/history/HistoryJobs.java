@@ -249,6 +249,11 @@ public final class HistoryJobs {
         return refiller.missingBytes();
     }
 
+    /** See {@link Refiller#lacksShare}. */
+    public boolean lacksShare() {
+        return refiller.lacksShare();
+    }
+
     private Catalog catalog() {
         return history.adopted.get();
     }

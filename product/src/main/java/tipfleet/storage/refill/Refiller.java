@@ -78,6 +78,7 @@ public final class Refiller {
     private @Nullable Basis basis;
     private Duties plannedFor = Duties.UNKNOWN;
     private volatile long missingBytes;
+    private volatile boolean lacksShare;
     private long unlistedBytes;
 
     /** How many parts of each run have each tier. Runs can have millions of parts in all, so each is counted once. */
@@ -118,6 +119,11 @@ public final class Refiller {
         return missingBytes;
     }
 
+    /** Whether over half of its share is still to be fetched. Any thread may ask. */
+    public boolean lacksShare() {
+        return lacksShare;
+    }
+
     /** Whether parts that every replica keeps are next, or have not been planned for yet. */
     public boolean lacksEssentials(Catalog catalog) {
         return basis == null
@@ -148,6 +154,9 @@ public final class Refiller {
         pace.update(plannedBytes(), Headroom.spareBytesPerSecond(), awaited ? Need.ESSENTIAL : need);
         List<Part> batch = nextBatch(duties);
         missingBytes = plannedBytes();
+        lacksShare = missingBytes > local.bytes()
+                && !toDownload.isEmpty()
+                && toDownload.getFirst().tier() != Retention.SPARE;
         if (missingBytes == 0 && duties.isActive()) {
             pace.setAmongMany(false);
         }

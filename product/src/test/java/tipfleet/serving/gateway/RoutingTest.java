@@ -90,6 +90,32 @@ class RoutingTest {
     }
 
     @Test
+    void ownerThatHasYetToDownloadItsShareIsPassedOverUntilItHas() throws IOException {
+        routeByKey();
+        List<String> ranked = owners.of(SHARDS.of(hash(0)));
+        ScriptedReplica first = replicas.get(ranked.getFirst());
+
+        first.lacksShare = true;
+        eventually().until(() -> isAnsweredBy(ranked.getLast(), ranked));
+        first.lacksShare = false;
+        eventually().until(() -> isAnsweredBy(ranked.getFirst(), ranked));
+    }
+
+    /** Whether that replica answers for several new keys which have those owners. */
+    private boolean isAnsweredBy(String replica, List<String> ranked) throws IOException {
+        for (int asked = 0; asked < 8; ) {
+            Hash hash = hash(ThreadLocalRandom.current().nextLong());
+            if (owners.of(SHARDS.of(hash)).equals(ranked)) {
+                asked++;
+                if (!answererOf(hash).equals(replica)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    @Test
     void ownerWhoseCallsAreStuckIsPassedOverThoughItAnswersPings() throws IOException {
         routeByKey();
         Address account = new Address(1, 2, 3);

@@ -63,6 +63,7 @@ final class ScriptedReplica implements AutoCloseable {
     final QueryServer server;
     volatile Mood mood = Mood.ANSWERING;
     volatile boolean namesTip = true;
+    volatile boolean lacksShare;
     volatile Refused refusal = Refusals.OVERLOADED;
 
     /** Whether a stream always has more to send, and much of it. */
@@ -85,6 +86,7 @@ final class ScriptedReplica implements AutoCloseable {
                 (_, epoch, block, call, to) -> serve(epoch, block, call, to),
                 Findings::none,
                 () -> mood != Mood.UNREADY,
+                () -> lacksShare,
                 this::opened,
                 loop);
     }

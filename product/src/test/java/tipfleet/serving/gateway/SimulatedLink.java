@@ -290,6 +290,11 @@ final class SimulatedLink implements CallLink {
     }
 
     @Override
+    public boolean lacksShare() {
+        return false;
+    }
+
+    @Override
     public LedgerStatus ledger() {
         return LedgerStatus.FOLLOWED;
     }

@@ -90,6 +90,7 @@ final class LinkedPair implements AutoCloseable, Meeter {
                 (_, _, _, _, to) -> arrived.add(to),
                 search -> disk.apply(search),
                 () -> ready,
+                () -> false,
                 channel -> replicasEnd = channel,
                 replicaLoops);
         link = atGateway(() -> new ReplicaLink(

@@ -35,6 +35,7 @@ public final class ScriptedPort {
             LinkUpgrade.Answers answers,
             Function<Search, Findings> disk,
             BooleanSupplier ready,
+            BooleanSupplier lacksShare,
             Consumer<Channel> opened,
             EventLoopGroup loops) {
         var metrics = new QueryMetrics(new PrometheusRegistry());
@@ -62,6 +63,11 @@ public final class ScriptedPort {
             @Override
             public boolean ready() {
                 return ready.getAsBoolean();
+            }
+
+            @Override
+            public boolean lacksShare() {
+                return lacksShare.getAsBoolean();
             }
         };
         return new QueryServer(
