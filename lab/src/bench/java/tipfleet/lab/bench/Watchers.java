@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,8 +34,8 @@ import tools.jackson.databind.JsonNode;
  * each stream was paid in a recent block, and its others are idle. A tip's time is when a plain stream at a replica or the gateway first names it.
  */
 final class Watchers {
-    private static final Duration WARM_UP = Duration.ofSeconds(10);
-    private static final long MEASURED_MILLIS = 40_000;
+    private static final Duration WARM_UP = Duration.ofSeconds(5);
+    private static final long MEASURED_MILLIS = 24_000;
     private static final int POSTS = 9;
     private static final int CONNECTIONS_IN_A_ROW = 50;
     private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -42,6 +43,7 @@ final class Watchers {
     /** One tip, as the streams heard of it. */
     private static final class Heard {
         final long firstNanos = System.nanoTime();
+        int number;
         long lastNanos;
         int streams;
         int events;
@@ -51,13 +53,14 @@ final class Watchers {
         boolean watches;
         boolean inPayments;
         String rest = "";
-        String lastId = "";
+        int tipsHeard;
         String refusal = "closed";
     }
 
     private final Selector selector = Selector.open();
     private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
-    private final Map<String, Heard> tips = new TreeMap<>();
+    private final Map<String, Heard> tips = new HashMap<>();
+    private final List<Heard> inOrder = new ArrayList<>();
     private final Map<String, Integer> ended = new TreeMap<>();
 
     private Watchers() throws IOException {}
@@ -92,10 +95,12 @@ final class Watchers {
             }
         }
         all.listen(5_000);
-        all.tips.clear();
+        int first = all.inOrder.size();
         System.out.println("listening");
         all.listen(MEASURED_MILLIS);
-        all.report(streams);
+        int end = all.inOrder.size();
+        all.listen(3_000);
+        all.report(streams, all.inOrder.subList(first, end));
     }
 
     private static void timePosts(URI gateway, List<Address> paid) throws Exception {
@@ -160,24 +165,33 @@ final class Watchers {
                 client.inPayments = line.equals("event: payments");
             } else if (line.contains("\"error\"")) {
                 client.refusal = line;
-            } else if (line.startsWith("id: ") && !line.equals(client.lastId)) {
-                client.lastId = line;
-                Heard tip = tips.computeIfAbsent(line, _ -> new Heard());
-                tip.lastNanos = System.nanoTime();
-                tip.streams += client.watches ? 1 : 0;
+            } else if (line.startsWith("id: ")) {
+                Heard tip = tips.computeIfAbsent(line, _ -> newTip());
+                // One turn may take a stream past several tips.
+                for (; client.watches && client.tipsHeard <= tip.number; client.tipsHeard++) {
+                    inOrder.get(client.tipsHeard).lastNanos = System.nanoTime();
+                    inOrder.get(client.tipsHeard).streams++;
+                }
                 tip.events += client.inPayments ? 1 : 0;
                 client.inPayments = false;
             }
         }
     }
 
-    private void report(int streams) {
+    private Heard newTip() {
+        Heard tip = new Heard();
+        tip.number = inOrder.size();
+        inOrder.add(tip);
+        return tip;
+    }
+
+    private void report(int streams, List<Heard> measured) {
         List<Heard> whole =
-                tips.values().stream().filter(tip -> tip.streams == streams).toList();
+                measured.stream().filter(tip -> tip.streams == streams).toList();
         System.out.printf(
-                "%d of %d ids reached all; streams ended: %s; %.0f had payments at a tip; the last heard after (ms): %s%n",
+                "%d of %d tips reached all; streams ended: %s; %.0f had payments at a tip; the last heard after (ms): %s%n",
                 whole.size(),
-                tips.size(),
+                measured.size(),
                 ended,
                 whole.stream().mapToInt(tip -> tip.events).average().orElse(0),
                 whole.stream()

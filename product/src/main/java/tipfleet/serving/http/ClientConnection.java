@@ -478,7 +478,7 @@ final class ClientConnection {
                 finished.last = true;
                 requests.seal();
             }
-            if (System.nanoTime() - finished.arrivedNanos > Transport.ACK_PATIENCE_NANOS) {
+            if (open == null && System.nanoTime() - finished.arrivedNanos > Transport.ACK_PATIENCE_NANOS) {
                 Transport.delayAcksAgain(channel);
             }
             Objects.requireNonNull(finished.response).accept(writer);

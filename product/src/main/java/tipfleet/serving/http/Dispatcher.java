@@ -46,6 +46,9 @@ final class Dispatcher {
 
     private static final long DISMISSAL_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Streams are confirmed in such groups over each tick, so neither a query nor a new tip waits for thousands of writes. */
+    private static final int WOKEN_TOGETHER = 250;
+
     final PortState port;
     final Responses responses;
     final Backend backend;
@@ -296,6 +299,10 @@ final class Dispatcher {
 
     void wakeStreams() {
         List.copyOf(connections).forEach(ClientConnection::wake);
+        wakeUpgraded();
+    }
+
+    private void wakeUpgraded() {
         tell(Upgrade.Event.WAKE);
         if (dismissesUpgraded) {
             tell(Upgrade.Event.DRAINING);
@@ -331,8 +338,14 @@ final class Dispatcher {
 
     private void tick() {
         long nowNanos = System.nanoTime();
-        List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
-        wakeStreams();
+        List<ClientConnection> all = List.copyOf(connections);
+        all.forEach(connection -> connection.checkTimeouts(nowNanos));
+        for (int from = 0; from < all.size(); from += WOKEN_TOGETHER) {
+            List<ClientConnection> some = all.subList(from, Math.min(all.size(), from + WOKEN_TOGETHER));
+            long delayNanos = ClientTimeouts.tickNanos(port.limits) * from / all.size();
+            loop.schedule(() -> some.forEach(ClientConnection::wake), delayNanos, TimeUnit.NANOSECONDS);
+        }
+        wakeUpgraded();
     }
 
     /** Closes the upgraded channels that a stop does not wait for. Any thread may call it. */

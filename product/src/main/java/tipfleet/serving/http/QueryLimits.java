@@ -27,8 +27,8 @@ public record QueryLimits(
     public static final QueryLimits DEFAULT = new QueryLimits(
             10_000, 1 << 20, 64L << 20, Duration.ofSeconds(620), Duration.ofSeconds(10), Duration.ofMillis(50));
 
-    /** Kept for links and the archive. At most half of the process's descriptors are kept, for these and for files. */
-    private static final int RESERVED_DESCRIPTORS = 4096;
+    /** Kept for links, and for 1,024 reads of the archive. That leaves 15,000 connections of 20,000 descriptors. At most half of the process's descriptors are kept, for these and for files. */
+    private static final int RESERVED_DESCRIPTORS = 3072;
 
     /** A replica's, with its block files and parts. */
     private static final int REPLICAS_DESCRIPTORS = 8192;

@@ -26,7 +26,7 @@ import tipfleet.serving.api.Route;
  */
 public final class SharedTurns {
     /** After so many writes, which take about a millisecond, the loop looks at its sockets. */
-    private static final int WRITES_IN_A_ROW = 200;
+    private static final int WRITES_IN_A_ROW = 64;
 
     private static final int BYTES_IN_A_ROW = 1 << 20;
 
