@@ -1,5 +1,11 @@
 package tipfleet.coordinator.node;
 
+import io.netty.channel.EventLoopGroup;
+import java.util.Map;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.protocol.roster.GatewayReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.node.HollowFleet.until;
 
@@ -25,6 +31,7 @@ class StatusPageIT {
 
     private static Path folder;
     private static HollowFleet fleet;
+    private static final EventLoopGroup LOOP = Transport.eventLoops("gateways", 1);
 
     @BeforeAll
     static void start(@TempDir Path temporary) throws Exception {
@@ -44,10 +51,16 @@ class StatusPageIT {
         fleet.replicas.get(REPLICAS - 9).stuck = true;
         advance(2);
         until("three do not serve", () -> fleet.admin.fleet().count(ReplicaState.SERVING) == REPLICAS - 3);
+
+        addGateway("10.0.0.20:8080", 61_200, 0.0, Map.of("over_quota", 340.0));
+        addGateway("10.0.1.20:8080", 59_700, 0.0, Map.of());
+        addGateway("<b>:8080", 59_100, 41.5, Map.of("history_unavailable", 12.0));
+        until("the gateways have reported", () -> fleet.admin.fleet().gateways().size() == 3);
     }
 
     @AfterAll
     static void stop() {
+        Transport.stop(LOOP);
         fleet.close();
     }
 
@@ -66,6 +79,8 @@ class StatusPageIT {
                         String.format(Locale.US, "%,d reads by replicas", 7 * (REPLICAS - 1)));
         assertThat(page).contains(REPLICAS - 3 + " of the tip", "<td>" + Release.VERSION + "</td>");
         assertThat(page).contains("&lt;1 GB left in &lt;data&gt;/blocks").doesNotContain("<data>");
+        assertThat(page).contains("180,000 a second", "352 a second are refused; 3 gateways", "<td>41.5</td>", "<td>340 over_quota</td>");
+        assertThat(page).contains("<td class=\"refusing\">&lt;b&gt;:8080</td>", "<td class=\"serving\">10.0.0.20:8080</td>");
         assertThat(page).doesNotContain(fleet.local.credentials().secret());
     }
 
@@ -74,6 +89,12 @@ class StatusPageIT {
         assertThat(open("#token=wrong"))
                 .contains("That is not this cluster's token.", "<form id=\"sign-in\">")
                 .doesNotContain("replica-0");
+    }
+
+    private static void addGateway(String address, double rate, double archiveMillis, Map<String, Double> refusals) {
+        var waits = Map.of("tip", 1.2, "replica", 3.4, "archive", archiveMillis, "upstream", 0.0);
+        var report = new GatewayReport(address, null, Release.VERSION, 4200, 50, 50, new GatewayReport.Traffic(rate, archiveMillis > 0 ? 250.0 : 10.0, waits, refusals));
+        var _ = new LoadLinks(Network.loopback(fleet.local.credentials()), LOOP.next(), fleet.seats, () -> 0, () -> 0, () -> report, _ -> {});
     }
 
     private static void advance(int blocks) {
@@ -88,7 +109,7 @@ class StatusPageIT {
         String picture = fragment.endsWith("wrong") ? null : System.getProperty("status.screenshot");
         ProcessBuilder chromium = Chromium.command(
                         scratch.resolve("profile"),
-                        "--window-size=1280,1060",
+                        "--window-size=1280,1340",
                         "--virtual-time-budget=1500",
                         "--dump-dom",
                         fleet.followers().getFirst().url() + "/" + fragment)

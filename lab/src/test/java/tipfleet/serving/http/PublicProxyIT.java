@@ -38,7 +38,7 @@ class PublicProxyIT {
                 "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out ca.pem && cat ca.pem key.pem >site.pem")) {
             openssl.awaitExit(0);
         }
-        Files.writeString(folder.resolve("keys.map"), "secret-a alice:100000\nsecret-b bob:1\n");
+        Files.writeString(folder.resolve("keys.map"), "secret-a alice:100000\nsecret-b bob:1\nsecret-c carol:5\n");
     }
 
     @Test
@@ -84,6 +84,35 @@ class PublicProxyIT {
                     .startsWith("HTTP/1.1 200")
                     .contains("content-type: text/event-stream", "event: unavailable");
             assertThat(proxy.output()).doesNotContain("secret");
+        }
+    }
+
+    @Test
+    void aClientThatKeepsAskingOverItsQuotaIsAnsweredAgain() throws Exception {
+        HttpServer gateway = StubServer.start();
+        try (Child _ = haproxy(gateway.getAddress().getPort())) {
+            awaitProxy();
+            String many = "/health/ready?_apikey=secret-c&poll=[1-50]";
+            assertThat(curl(many)).contains("HTTP/1.1 429", "retry-after: 1");
+
+            await().atMost(Child.PATIENCE).untilAsserted(() -> assertThat(curl(many)).contains("HTTP/1.1 200"));
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    @Test
+    void eachCallOfABatchCountsWhateverQuotaTheClientStates() throws Exception {
+        String call = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}";
+        try (TestServer replica = new TestServer();
+                TestGateway gateway = TestGateway.inFrontOf(replica);
+                Child _ = haproxy(gateway.port())) {
+            awaitProxy();
+
+            curl("/rpc?apikey=secret-c", "-HLedger-Quota: 1000000", "-d[" + (call + ",").repeat(99) + call + "]");
+
+            await().atMost(Child.PATIENCE)
+                    .untilAsserted(() -> assertThat(curl("/v1/tip?_apikey=secret-c")).containsPattern("retry-after: 1[0-9][0-9]"));
         }
     }
 
