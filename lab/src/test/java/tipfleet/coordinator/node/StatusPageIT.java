@@ -1,17 +1,13 @@
 package tipfleet.coordinator.node;
 
-import io.netty.channel.EventLoopGroup;
-import java.util.Map;
-import tipfleet.runtime.net.Transport;
-import tipfleet.runtime.net.Network;
-import tipfleet.runtime.control.LoadLinks;
-import tipfleet.protocol.roster.GatewayReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.node.HollowFleet.until;
 
+import io.netty.channel.EventLoopGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,6 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Chromium;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.roster.GatewayReport;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Release;
 
 /** Needs {@code chromium}. With {@code -Dstatus.replicas=1000 -Dstatus.screenshot=FILE} it makes the docs' picture. */
@@ -79,8 +79,14 @@ class StatusPageIT {
                         String.format(Locale.US, "%,d reads by replicas", 7 * (REPLICAS - 1)));
         assertThat(page).contains(REPLICAS - 3 + " of the tip", "<td>" + Release.VERSION + "</td>");
         assertThat(page).contains("&lt;1 GB left in &lt;data&gt;/blocks").doesNotContain("<data>");
-        assertThat(page).contains("180,000 a second", "352 a second are refused; 3 gateways", "<td>41.5</td>", "<td>340 over_quota</td>");
-        assertThat(page).contains("<td class=\"refusing\">&lt;b&gt;:8080</td>", "<td class=\"serving\">10.0.0.20:8080</td>");
+        assertThat(page)
+                .contains(
+                        "180,000 a second",
+                        "352 a second are refused; 3 gateways",
+                        "<td>41.5</td>",
+                        "<td>340 over_quota</td>");
+        assertThat(page)
+                .contains("<td class=\"refusing\">&lt;b&gt;:8080</td>", "<td class=\"serving\">10.0.0.20:8080</td>");
         assertThat(page).doesNotContain(fleet.local.credentials().secret());
     }
 
@@ -93,8 +99,22 @@ class StatusPageIT {
 
     private static void addGateway(String address, double rate, double archiveMillis, Map<String, Double> refusals) {
         var waits = Map.of("tip", 1.2, "replica", 3.4, "archive", archiveMillis, "upstream", 0.0);
-        var report = new GatewayReport(address, null, Release.VERSION, 4200, 50, 50, new GatewayReport.Traffic(rate, archiveMillis > 0 ? 250.0 : 10.0, waits, refusals));
-        var _ = new LoadLinks(Network.loopback(fleet.local.credentials()), LOOP.next(), fleet.seats, () -> 0, () -> 0, () -> report, _ -> {});
+        var report = new GatewayReport(
+                address,
+                null,
+                Release.VERSION,
+                4200,
+                50,
+                50,
+                new GatewayReport.Traffic(rate, archiveMillis > 0 ? 250.0 : 10.0, waits, refusals));
+        var _ = new LoadLinks(
+                Network.loopback(fleet.local.credentials()),
+                LOOP.next(),
+                fleet.seats,
+                () -> 0,
+                () -> 0,
+                () -> report,
+                _ -> {});
     }
 
     private static void advance(int blocks) {

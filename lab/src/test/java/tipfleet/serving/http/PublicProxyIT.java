@@ -95,7 +95,8 @@ class PublicProxyIT {
             String many = "/health/ready?_apikey=secret-c&poll=[1-50]";
             assertThat(curl(many)).contains("HTTP/1.1 429", "retry-after: 1");
 
-            await().atMost(Child.PATIENCE).untilAsserted(() -> assertThat(curl(many)).contains("HTTP/1.1 200"));
+            await().atMost(Child.PATIENCE)
+                    .untilAsserted(() -> assertThat(curl(many)).contains("HTTP/1.1 200"));
         } finally {
             gateway.stop(0);
         }
@@ -112,7 +113,8 @@ class PublicProxyIT {
             curl("/rpc?apikey=secret-c", "-HLedger-Quota: 1000000", "-d[" + (call + ",").repeat(99) + call + "]");
 
             await().atMost(Child.PATIENCE)
-                    .untilAsserted(() -> assertThat(curl("/v1/tip?_apikey=secret-c")).containsPattern("retry-after: 1[0-9][0-9]"));
+                    .untilAsserted(() ->
+                            assertThat(curl("/v1/tip?_apikey=secret-c")).containsPattern("retry-after: 1[0-9][0-9]"));
         }
     }
 

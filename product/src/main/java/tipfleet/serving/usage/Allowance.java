@@ -2,6 +2,7 @@ package tipfleet.serving.usage;
 
 import io.github.bucket4j.Bucket;
 import io.github.bucket4j.TimeMeter;
+import io.github.bucket4j.local.SynchronizationStrategy;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -20,6 +21,8 @@ final class Allowance {
     Allowance(long quota, TimeMeter clock) {
         this.quota = quota;
         bucket = Bucket.builder()
+                // The lock-free bucket copies its state at each request.
+                .withSynchronizationStrategy(SynchronizationStrategy.SYNCHRONIZED)
                 .withCustomTimePrecision(clock)
                 .addLimit(limit -> limit.capacity(quota).refillGreedy(quota, Duration.ofSeconds(PERIOD_SECONDS)))
                 .build();

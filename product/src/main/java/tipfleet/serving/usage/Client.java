@@ -3,9 +3,9 @@ package tipfleet.serving.usage;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.UUID;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 public record Client(InetAddress share, String name, boolean isAddress) {
     /** As Azure writes them: {@code 192.0.2.1:5000} and {@code [2001:db8::1]:5000}. */
     private static final Pattern WITH_PORT = Pattern.compile("([0-9.]+|\\[[^]]+]):[0-9]{1,5}");
+
+    /** Making a digest costs more than using it. A faster hash would let a client choose a name that has another's share. */
+    private static final ThreadLocal<MessageDigest> MD5 = ThreadLocal.withInitial(() -> {
+        try {
+            return MessageDigest.getInstance("MD5");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    });
 
     public static Client at(InetAddress address) {
         return new Client(address, NetUtil.toAddressString(address), true);
@@ -37,12 +46,8 @@ public record Client(InetAddress share, String name, boolean isAddress) {
     }
 
     private static InetAddress hashOf(String name) {
-        UUID hash = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.ISO_8859_1));
         try {
-            return InetAddress.getByAddress(ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(hash.getMostSignificantBits())
-                    .putLong(hash.getLeastSignificantBits())
-                    .array());
+            return InetAddress.getByAddress(MD5.get().digest(name.getBytes(StandardCharsets.ISO_8859_1)));
         } catch (UnknownHostException e) {
             throw new IllegalStateException(e);
         }

@@ -1,9 +1,10 @@
 package tipfleet.serving.usage;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.serving.answer.RequestTrace.Wait;
 
 /**
@@ -22,8 +23,10 @@ final class Waits {
     private long archiveNanos;
     private long upstreamNanos;
 
+    private @Nullable String firstReplica;
+
     /** It is replaced and never changed, so any thread may read it. */
-    private List<String> replicas = List.of();
+    private List<String> laterReplicas = List.of();
 
     void awaitsProof() {
         proofWasAwaited = true;
@@ -41,7 +44,8 @@ final class Waits {
         if (next == current) {
             return;
         }
-        long nowNanos = System.nanoTime();
+        // A call goes to its replica as it asks for its proof, and reading the clock is most of what timing costs.
+        long nowNanos = current == Wait.NOTHING && proofSinceNanos != NOT_WAITING ? proofSinceNanos : System.nanoTime();
         long nanos = nowNanos - currentSinceNanos;
         switch (current) {
             case REPLICA -> replicaNanos += nanos;
@@ -54,12 +58,12 @@ final class Waits {
     }
 
     void asked(String replicaId) {
-        if (replicas.isEmpty()) {
-            replicas = List.of(replicaId);
-        } else if (!replicas.contains(replicaId)) {
-            List<String> more = new ArrayList<>(replicas);
-            more.add(replicaId);
-            replicas = List.copyOf(more);
+        if (firstReplica == null) {
+            firstReplica = replicaId;
+        } else {
+            laterReplicas = Stream.concat(laterReplicas.stream(), Stream.of(replicaId))
+                    .distinct()
+                    .toList();
         }
     }
 
@@ -90,7 +94,9 @@ final class Waits {
     }
 
     List<String> replicas() {
-        return replicas;
+        return Stream.concat(Stream.ofNullable(firstReplica), laterReplicas.stream())
+                .distinct()
+                .toList();
     }
 
     /** By the names that users see, to a tenth of a millisecond. A replica tells its trace nothing, so there it gives only the total. */

@@ -1,12 +1,13 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.protocol.poll.TipId;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
@@ -17,7 +18,8 @@ class ServerTimingTest {
     @CsvSource({"STUCK, replica", "WORKING, archive"})
     void keptCallShowsAsTheWaitOfWhatKeptIt(Mood mood, String part) throws Exception {
         try (ScriptedReplica replica = new ScriptedReplica("only");
-                TestGateway front = new TestGateway(2, () -> new TipId(1, 1, 1, new Hash(0, 0, 0, 1)), replica.endpoint());
+                TestGateway front =
+                        new TestGateway(2, () -> new TipId(1, 1, 1, new Hash(0, 0, 0, 1)), replica.endpoint());
                 Wire client = new Wire(front.port())) {
             front.awaitReady(1);
             replica.mood = mood;
