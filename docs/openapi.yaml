@@ -7,7 +7,8 @@ info:
     administration to any coordinator node. Hex is read in either case and written in lower case. Every GET on a
     gateway or replica also takes HEAD and OPTIONS. Later releases may add members to any object. docs/api.md explains the
     guarantees, and lists the errors that any request can get, such as those for its size or for an overloaded server.
-    A trusted proxy also gets the header Ledger-Cost with each answer.
+    A trusted proxy also gets the header Ledger-Cost with each answer. Every query takes Ledger-Timing, Ledger-Quota and X-Request-Id,
+    and can get Server-Timing or the response OverQuota, as /v1/tip shows. docs/quotas.md explains them.
 servers:
   - {url: '/', description: 'The gateway or replica that serves this file'}
   - {url: 'http://127.0.0.1:8080', description: 'A gateway, a replica or a balancer'}
@@ -29,12 +30,16 @@ paths:
         - $ref: '#/components/parameters/At'
         - $ref: '#/components/parameters/IfNoneMatch'
         - $ref: '#/components/parameters/LedgerAfter'
+        - {name: Ledger-Timing, in: header, description: Asks for the header Server-Timing., schema: {type: string, enum: ['true']}}
+        - {name: Ledger-Quota, in: header, description: 'From a proxy: the cost that this client may spend in 10 s, unless the gateway has a quota for it.', schema: {type: integer, minimum: 1}}
+        - {name: X-Request-Id, in: header, description: Names the request in the slow log., schema: {type: string}}
       responses:
         '200': {$ref: '#/components/responses/Header'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
         '409': {$ref: '#/components/responses/Absent'}
+        '429': {$ref: '#/components/responses/OverQuota'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/at:
@@ -1020,6 +1025,7 @@ components:
     LedgerBlock: {required: true, description: The tip that answered., schema: {$ref: '#/components/schemas/BlockText'}}
     LedgerEpoch: {required: true, description: Rises with each new tip., schema: {type: integer}}
     LedgerToken: {required: true, description: Opaque. Send it as Ledger-After to keep your order between fleets., schema: {type: string}}
+    ServerTiming: {description: 'Sent if the request has Ledger-Timing: the milliseconds of tip, replica, archive, upstream and total.', schema: {type: string}}
     LedgerLost: {description: Sent while the ledger has left the branch that the fleet serves., schema: {type: string, enum: ['true']}}
     ETag: {required: true, description: The tip's hash., schema: {type: string, pattern: '^"0x[0-9a-f]{64}"$'}}
 
@@ -1190,6 +1196,12 @@ components:
       headers:
         Retry-After: {required: true, schema: {type: integer}}
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Refusal'}}}
+    OverQuota:
+      description: The client has spent its quota. It names no block.
+      headers:
+        Retry-After: {required: true, description: The seconds until a request would be let in., schema: {type: integer}}
+        Server-Timing: {$ref: '#/components/headers/ServerTiming'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Refusal'}}}
     Healthy:
       description: Healthy.
@@ -1685,6 +1697,14 @@ components:
         coordinators: {type: array, items: {type: object, required: [id, url, role, generation, term, logIndex]}}
         featureLevel: {type: [integer, 'null'], description: It rises when every node has a release that supports the next.}
         zones: {type: array, items: {type: object, required: [name, replicas, serving, coordinators, feeds, busyPercent, slow]}}
+        gateways:
+          description: Each gateway's own word on its last ten seconds. Those of release 0.8.0, and those with --urls, are not listed.
+          type: array
+          items:
+            type: object
+            required: [address, zone, version, connections, replicas, replicasReady, traffic]
+            properties:
+              traffic: {type: object, required: [requestsPerSecond, p99Millis, meanWaitMillis, refusalsPerSecond]}
         feedUrl: {type: [string, 'null']}
         feeds:
           type: array

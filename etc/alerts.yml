@@ -100,7 +100,7 @@ groups:
 
       - alert: TipfleetRefusing
         # By job, since a request is counted by its gateway and again by its replica.
-        expr: sum by (job, reason) (rate(tipfleet_query_refusals_total[1m])) / on (job) group_left sum by (job) (rate(tipfleet_query_responses_total[1m])) > 0.01
+        expr: sum by (job, reason) (rate(tipfleet_query_refusals_total{reason!="over_quota"}[1m])) / on (job) group_left sum by (job) (rate(tipfleet_query_responses_total[1m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:

@@ -111,6 +111,7 @@ class StatusPageIT {
                 Network.loopback(fleet.local.credentials()),
                 LOOP.next(),
                 fleet.seats,
+                () -> true,
                 () -> 0,
                 () -> 0,
                 () -> report,

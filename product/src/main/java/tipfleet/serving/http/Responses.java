@@ -27,6 +27,9 @@ import tipfleet.serving.usage.Bill;
  * loop owns each instance.
  */
 final class Responses {
+    /** Stands in the metrics for a request over its quota, so that one client's quick refusals do not hide how long a route takes. */
+    private static final Route NOT_ADMITTED = new Route.Rejected(Status.TOO_MANY_REQUESTS, Bill.OVER_QUOTA.code(), "");
+
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
@@ -204,7 +207,8 @@ final class Responses {
     }
 
     private ByteBuf begin(ResponseWriter out, PendingRequest to, Status status) {
-        metrics.responded(to.request.route(), status, to.arrivedNanos);
+        metrics.responded(
+                to.bill == null || to.bill.wasAdmitted() ? to.request.route() : NOT_ADMITTED, status, to.arrivedNanos);
         ByteBuf head = out.buffer().writeBytes(status.line).writeBytes(date());
         if (to.request.sender().wantsTiming() && to.bill != null) {
             head.writeBytes(lines("Server-Timing: " + to.bill.timing(), "Timing-Allow-Origin: *"));

@@ -81,6 +81,10 @@ public final class Bill implements RequestTrace {
         return admitted;
     }
 
+    public boolean wasAdmitted() {
+        return admitted;
+    }
+
     /** Only the first outcome counts. A slow client's request may be answered twice, if the first answer had to be given up. */
     public void answered(Status status, ByteBuffer body) {
         if (ended) {

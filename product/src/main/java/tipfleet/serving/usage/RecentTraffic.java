@@ -14,7 +14,8 @@ public final class RecentTraffic {
 
     private record Sample(
             long nanos,
-            long requests,
+            long admitted,
+            long overQuota,
             Map<String, Long> waitedNanos,
             Map<String, Double> refusals,
             SortedMap<Double, Long> durations) {}
@@ -33,12 +34,13 @@ public final class RecentTraffic {
         Sample last = sample(nowNanos);
         samples.add(last);
         double seconds = Math.max(1, last.nanos() - first.nanos()) / 1e9;
-        long requests = last.requests() - first.requests();
+        long admitted = last.admitted() - first.admitted();
+        long requests = admitted + last.overQuota() - first.overQuota();
 
         Map<String, Double> waits = new TreeMap<>();
         last.waitedNanos()
                 .forEach((part, nanos) -> waits.put(
-                        part, (nanos - first.waitedNanos().getOrDefault(part, 0L)) / 1e6 / Math.max(1, requests)));
+                        part, (nanos - first.waitedNanos().getOrDefault(part, 0L)) / 1e6 / Math.max(1, admitted)));
         Map<String, Double> refusals = new TreeMap<>();
         last.refusals()
                 .forEach((code, count) ->
@@ -65,7 +67,8 @@ public final class RecentTraffic {
     private Sample sample(long nowNanos) {
         return new Sample(
                 nowNanos,
-                meter.requests.sum(),
+                meter.admitted.sum(),
+                meter.overQuota.sum(),
                 meter.waitedNanos(),
                 meter.metrics.refusalCounts(),
                 meter.metrics.durationCounts());

@@ -13,7 +13,8 @@ public final class RequestMeter {
     public final QueryMetrics metrics;
 
     final ClientQuotas quotas;
-    final LongAdder requests = new LongAdder();
+    final LongAdder admitted = new LongAdder();
+    final LongAdder overQuota = new LongAdder();
 
     private final @Nullable SlowLog slowLog;
     private final LongAdder proofNanos = new LongAdder();
@@ -56,7 +57,7 @@ public final class RequestMeter {
 
     void ended(Bill bill, String outcome, long arrivedNanos) {
         Waits waits = bill.waits;
-        requests.increment();
+        (bill.wasAdmitted() ? admitted : overQuota).increment();
         if (waits.proofWasAwaited()) {
             metrics.waitedForGate(1, waits.proofNanos());
         }

@@ -130,6 +130,8 @@ class OpenApiTest {
                 "/rpc",
                 replica.connect().send(Wire.post("/rpc", notification)).read());
         api.check("GET", "/rpc", replica.get("/rpc", UPGRADE));
+        replica.get("/v1/blocks?limit=2", "Ledger-Quota: 1");
+        api.check("GET", "/v1/tip", replica.get("/v1/tip", "Ledger-Quota: 1", "Ledger-Timing: true"));
         for (Mode mode : List.of(Mode.CONFIRM, Mode.REFUSE)) {
             replica.gate.mode = mode;
             for (String target : targets) {

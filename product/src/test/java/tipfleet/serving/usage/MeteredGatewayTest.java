@@ -95,6 +95,18 @@ class MeteredGatewayTest {
     }
 
     @Test
+    void requestsOverAQuotaAreLeftOutOfTheirRoutesTimes() throws IOException {
+        try (Wire client = new Wire(gateway.port())) {
+            post(client, LARGE_BATCH, "Ledger-Quota: 1");
+            client.get("/v1/tip", "Ledger-Quota: 1");
+
+            assertThat(client.get("/metrics").body())
+                    .contains("{route=\"other\",status=\"429\"} 1.0")
+                    .doesNotContain("route=\"tip\"");
+        }
+    }
+
+    @Test
     void nameIsBelievedOnlyFromATrustedProxy() throws IOException {
         gateway.quotas.set(Map.of("alice", 1000L, "*", 1L));
         try (Wire stranger = new Wire(gateway.port())) {
