@@ -4,6 +4,11 @@ package tipfleet.storage.index;
 public interface EntrySink {
     int LONGEST_VALUE_BYTES = 2048;
 
+    /** It drops the entries of all other slots. */
+    default SlotFilter slots() {
+        return SlotFilter.ALL;
+    }
+
     /** False if entries of that key would be dropped, so that they need not be made. */
     default boolean wants(byte[] key) {
         return true;

@@ -10,7 +10,7 @@ final class HistoryIndex extends Index {
 
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        block.onParty(sink::addTransaction);
+        block.onParty(sink.slots(), sink::addTransaction);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.BlockEvents;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.KeyScanner;
@@ -29,12 +30,15 @@ public final class IndexPass {
         void step() throws IOException;
     }
 
+    private record Wish(SlotFilter slots, Keys visitor) {}
+
     private final KeyScanner scanner = new KeyScanner();
-    private final List<Keys> hashes = new ArrayList<>();
-    private final List<Keys> parties = new ArrayList<>();
+    private final List<Wish> hashes = new ArrayList<>();
+    private final List<Wish> parties = new ArrayList<>();
     private final List<KeyScanner.States> states = new ArrayList<>();
     private final List<Events> events = new ArrayList<>();
     private final Pace pace;
+    private Shards shards = SlotFilter.ALL.shards;
 
     public IndexPass(Pace pace) {
         this.pace = pace;
@@ -42,17 +46,17 @@ public final class IndexPass {
 
     /** Asks for each transaction, in block order. */
     public void onTransaction(Consumer<ScannedTransaction> visitor) {
-        onHash((_, _, transaction, _) -> visitor.accept(transaction));
+        onHash(SlotFilter.ALL, (_, _, transaction, _) -> visitor.accept(transaction));
     }
 
-    /** Asks for each transaction's hash. */
-    public void onHash(Keys visitor) {
-        hashes.add(visitor);
+    /** Asks for each transaction's hash, if that is in one of those slots. All filters of a pass must be of one fleet. */
+    public void onHash(SlotFilter slots, Keys visitor) {
+        hashes.add(wish(slots, visitor));
     }
 
-    /** Asks for each transaction's {@linkplain Transaction#parties parties}. */
-    public void onParty(Keys visitor) {
-        parties.add(visitor);
+    /** Asks for each transaction's {@linkplain Transaction#parties parties} in those slots. */
+    public void onParty(SlotFilter slots, Keys visitor) {
+        parties.add(wish(slots, visitor));
     }
 
     /** Asks for each account that the block changes. */
@@ -91,10 +95,16 @@ public final class IndexPass {
         }
     }
 
+    private Wish wish(SlotFilter slots, Keys visitor) {
+        shards = slots.equals(SlotFilter.ALL) ? shards : slots.shards;
+        return new Wish(slots, visitor);
+    }
+
+    /** An owner wants few keys, so each is hashed once for all visitors, and most go no further. */
     private final class Transactions implements KeyScanner.Transactions {
         private final ScannedTransaction present = new ScannedTransaction();
-        private final Keys[] ofHashes = hashes.toArray(Keys[]::new);
-        private final Keys[] ofParties = parties.toArray(Keys[]::new);
+        private final Wish[] ofHashes = hashes.toArray(Wish[]::new);
+        private final Wish[] ofParties = parties.toArray(Wish[]::new);
 
         @Override
         public void transaction(byte[] bytes, int start, int length, int index, int position) throws IOException {
@@ -103,21 +113,28 @@ public final class IndexPass {
             present.length = length;
             present.index = index;
             present.position = position;
-
             pace.step();
         }
 
         @Override
         public void hash(byte[] bytes, int hashAt) {
-            for (Keys visitor : ofHashes) {
-                visitor.key(bytes, hashAt, present, 1);
+            if (ofHashes.length > 0) {
+                show(ofHashes, Sharding.slotOfHash(shards, bytes, hashAt), bytes, hashAt, 1);
             }
         }
 
         @Override
         public void party(byte[] bytes, int addressAt, int partyCount) {
-            for (Keys visitor : ofParties) {
-                visitor.key(bytes, addressAt, present, partyCount);
+            if (ofParties.length > 0) {
+                show(ofParties, Sharding.slotOfAddress(shards, bytes, addressAt), bytes, addressAt, partyCount);
+            }
+        }
+
+        private void show(Wish[] wishes, int slot, byte[] bytes, int keyAt, int count) {
+            for (Wish wish : wishes) {
+                if (wish.slots.has(slot)) {
+                    wish.visitor.key(bytes, keyAt, present, count);
+                }
             }
         }
     }

@@ -33,9 +33,27 @@ public enum Sharding {
         return this == BY_HASH ? Shards.ofTransactions(slot) : Shards.ofAccounts(slot);
     }
 
+    /** The slot of the hash at that place, and of every key that begins with it. */
+    static int slotOfHash(Shards shards, byte[] bytes, int at) {
+        return Shards.slot(shards.point(word(bytes, at, 0), word(bytes, at, 1), word(bytes, at, 2), word(bytes, at, 3)));
+    }
+
+    /** The same for an address. */
+    static int slotOfAddress(Shards shards, byte[] bytes, int at) {
+        return Shards.slot(addressPoint(shards, bytes, at));
+    }
+
+    private static long addressPoint(Shards shards, byte[] bytes, int at) {
+        return shards.point(word(bytes, at, 0), word(bytes, at, 1), (int) INTS.get(bytes, at + 2 * Long.BYTES));
+    }
+
+    private static long word(byte[] bytes, int keyAt, int word) {
+        return (long) LONGS.get(bytes, keyAt + word * Long.BYTES);
+    }
+
     /** The prefix gives the slot, and the whole key the other bits, so that each key's entries stay together. */
     long point(Shards shards, byte[] bytes, int at, int keyBytes) {
-        long whole = hash(shards, bytes, at, keyBytes);
+        long whole = keyBytes == Address.BYTES ? addressPoint(shards, bytes, at) : hash(shards, bytes, at, keyBytes);
         return this == NONE || keyBytes == prefixBytes
                 ? whole
                 : (hash(shards, bytes, at, prefixBytes) & ~BELOW_SLOT) | (whole & BELOW_SLOT);

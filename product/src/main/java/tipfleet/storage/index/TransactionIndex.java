@@ -10,7 +10,7 @@ final class TransactionIndex extends Index {
 
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        block.onHash(sink::addTransaction);
+        block.onHash(sink.slots(), sink::addTransaction);
     }
 
     @Override

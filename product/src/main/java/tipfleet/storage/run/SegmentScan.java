@@ -17,6 +17,7 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.index.IndexPass;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.ScannedTransaction;
+import tipfleet.storage.index.SlotFilter;
 
 /** Collects the entries of some slots of some indexes from a segment's blocks, one block at a time. One thread owns it. */
 public final class SegmentScan implements AutoCloseable {
@@ -130,6 +131,11 @@ public final class SegmentScan implements AutoCloseable {
             height = block.height();
             slotBytes = block.sizeBytes() / SLOT_SHARE;
             this.buffer = buffer;
+        }
+
+        @Override
+        public SlotFilter slots() {
+            return buffer.slots();
         }
 
         @Override

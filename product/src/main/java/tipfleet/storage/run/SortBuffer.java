@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.index.SlotFilter;
 
 /**
  * Sorts a segment's entries, which must be added oldest first. They are dealt into a bucket for each slot, and each
@@ -41,6 +42,7 @@ final class SortBuffer implements AutoCloseable {
     private final Cleaner.Cleanable release = CLEANER.register(this, arena::close);
 
     private final Cursor cursor;
+    private final SlotFilter slots;
     private MemorySegment slab = MemorySegment.NULL;
     private long nativeBytes;
 
@@ -64,6 +66,11 @@ final class SortBuffer implements AutoCloseable {
         this.shards = shards;
         cursor = new Cursor();
         parts.stream().flatMapToInt(Part::slots).forEach(slot -> buckets[slot] = new Bucket());
+        slots = new SlotFilter(shards, slot -> buckets[slot] != null);
+    }
+
+    SlotFilter slots() {
+        return slots;
     }
 
     /** Whether it keeps all of that part's slots, from the same height on. */
