@@ -24,10 +24,12 @@ final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {
 
     final int count;
     private final ExecutorService cores;
+    private final HeapLimit heap;
     private final ExecutorService waiters = Executors.newVirtualThreadPerTaskExecutor();
 
     ImportJobs(int count) {
         this.count = count;
+        heap = new HeapLimit(count);
         cores = Executors.newFixedThreadPool(
                 count, Thread.ofPlatform().name("import-", 0).daemon().factory());
     }
@@ -38,7 +40,11 @@ final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {
 
     @Override
     public <T> T compute(Work<T> job) throws IOException {
-        return Parallel.await(cores.submit(job::run));
+        return Parallel.await(cores.submit(() -> {
+            T result = job.run();
+            heap.jobEnded();
+            return result;
+        }));
     }
 
     static void acquire(Semaphore semaphore, int permits) throws InterruptedIOException {
@@ -71,5 +77,6 @@ final class ImportJobs implements BulkBuilder.Cores, AutoCloseable {
             threads.shutdownNow();
             threads.close();
         }
+        heap.close();
     }
 }

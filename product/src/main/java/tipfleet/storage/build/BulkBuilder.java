@@ -51,9 +51,6 @@ import tipfleet.storage.run.SortedRun;
 public final class BulkBuilder {
     private static final int UPLOADS_AT_ONCE = 16;
 
-    /** Every pass scans all of a segment's transactions, so it gets more memory than a replica can spare. */
-    private static final long PASS_BYTES = 512 << 20;
-
     private static final long JOINED_BYTES = 128 << 20;
 
     /** A job that keeps a core busy. */
@@ -223,7 +220,8 @@ public final class BulkBuilder {
                     .flatMap(each -> each.run().parts())
                     .filter(part -> keepsWhole(part) == whole)
                     .toList();
-            passes.addAll(new SegmentCutter(segment, shards, whole, blocks, unpaced()).passes(parts, PASS_BYTES));
+            passes.addAll(new SegmentCutter(segment, shards, whole, blocks, unpaced())
+                    .passes(parts, SegmentCutter.PASS_BYTES));
         }
         return Parallel.map(passes, passes.size(), pass -> cores.compute(() -> cut(segment, blocks, pass))).stream()
                 .flatMap(List::stream)

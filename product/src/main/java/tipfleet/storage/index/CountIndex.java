@@ -32,7 +32,9 @@ public final class CountIndex extends Index {
 
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        block.onParty(sink.slots(), (bytes, keyAt, transaction, _) -> sink.add(bytes, keyAt, transaction.index(), bytes, 0, 0));
+        block.onParty(
+                sink.slots(),
+                (bytes, keyAt, transaction, _) -> sink.add(bytes, keyAt, transaction.index(), bytes, 0, 0));
         if (allTransfers) {
             // These come after the published mentions, whatever their indexes. A sum has no order.
             block.onEvents((events, pace) -> events.forEachDerivedParty((party, indexes) -> {

@@ -35,7 +35,8 @@ public enum Sharding {
 
     /** The slot of the hash at that place, and of every key that begins with it. */
     static int slotOfHash(Shards shards, byte[] bytes, int at) {
-        return Shards.slot(shards.point(word(bytes, at, 0), word(bytes, at, 1), word(bytes, at, 2), word(bytes, at, 3)));
+        return Shards.slot(
+                shards.point(word(bytes, at, 0), word(bytes, at, 1), word(bytes, at, 2), word(bytes, at, 3)));
     }
 
     /** The same for an address. */
