@@ -22,10 +22,14 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
 
     /** The SHA-256 digest of the parts, one after another. */
     public static Hash sha256(List<byte[]> parts) {
+        MessageDigest sha = newSha256();
+        parts.forEach(sha::update);
+        return of(sha.digest());
+    }
+
+    public static MessageDigest newSha256() {
         try {
-            MessageDigest sha = MessageDigest.getInstance("SHA-256");
-            parts.forEach(sha::update);
-            return of(sha.digest());
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JVM has SHA-256", e);
         }

@@ -2,18 +2,17 @@ package tipfleet.storage.blockfile;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
@@ -104,29 +103,16 @@ public final class BlockEvents {
         return holdings(addresses.groups(Topics.of(account)));
     }
 
-    /** Shows each key, and what gives the rising indexes of its transactions. */
-    public void forEachKey(Visitor<EventKey, Supplier<int[]>> visitor) throws IOException {
-        for (TermTable table : List.of(addresses, words)) {
-            table.forEach((term, groups) -> {
-                Map<EventKey, List<Group>> byKey = new LinkedHashMap<>();
-                for (Group group : groups) {
-                    EventKey.forEach(
-                            term,
-                            group.role(),
-                            contract(group),
-                            key -> byKey.computeIfAbsent(key, _ -> new ArrayList<>(1))
-                                    .add(group));
-                }
-                for (Map.Entry<EventKey, List<Group>> each : byKey.entrySet()) {
-                    visitor.visit(each.getKey(), () -> indexes(each.getValue()));
-                }
-            });
-        }
+    /** Shows each key of a {@linkplain EventKey#isBareTopic bare topic}, or else each other key, with what gives its transactions' rising indexes. */
+    public void forEachKey(boolean bareTopics, Visitor<EventKey, Supplier<int[]>> visitor) throws IOException {
+        addresses.forEach((term, groups) -> showKeys(term, groups, bareTopics, visitor));
+        words.forEach((term, groups) -> showKeys(term, groups, bareTopics, visitor));
     }
 
     /** Shows each derived party, with the rising indexes of its transactions. */
     public void forEachDerivedParty(Visitor<Address, int[]> visitor) throws IOException {
-        derived.forEach((term, groups) -> visitor.visit(Objects.requireNonNull(Topics.address(term)), indexes(groups)));
+        derived.forEach((term, groups) ->
+                visitor.visit(Objects.requireNonNull(Topics.address(term)), indexes(groups, _ -> true)));
     }
 
     /** Shows each account that has {@link #holdings}. */
@@ -137,6 +123,39 @@ public final class BlockEvents {
                 visitor.visit(Objects.requireNonNull(Topics.address(term)), held);
             }
         });
+    }
+
+    /** Several groups may give one key. Those of one contract are neighbours, so a set of kinds tells which keys have been shown. */
+    private void showKeys(Hash term, List<Group> groups, boolean bareTopics, Visitor<EventKey, Supplier<int[]>> visitor)
+            throws IOException {
+        int shownOfAny = 0;
+        for (int from = 0, to = 0; from < groups.size(); from = to) {
+            int roles = 0;
+            for (;
+                    to < groups.size()
+                            && groups.get(to).contract() == groups.get(from).contract();
+                    to++) {
+                roles |= groups.get(to).role().bit();
+            }
+            int ofAny = EventKey.kinds(roles, false)
+                    & ~shownOfAny
+                    & (bareTopics ? EventKey.TOPIC_KINDS : ~EventKey.TOPIC_KINDS);
+            shownOfAny |= ofAny;
+            show(EventKey.ofKinds(ofAny, term, null), groups, visitor);
+            if (!bareTopics && groups.get(from).contract() != 0) {
+                show(
+                        EventKey.ofKinds(EventKey.kinds(roles, true), term, contract(groups.get(from))),
+                        groups.subList(from, to),
+                        visitor);
+            }
+        }
+    }
+
+    private static void show(List<EventKey> keys, List<Group> groups, Visitor<EventKey, Supplier<int[]>> visitor)
+            throws IOException {
+        for (EventKey key : keys) {
+            visitor.visit(key, () -> indexes(groups, key::finds));
+        }
     }
 
     private List<Held> holdings(List<Group> groups) {
@@ -151,14 +170,14 @@ public final class BlockEvents {
     }
 
     /** An index that is in several groups comes once for each. */
-    private static int[] indexes(List<Group> groups) {
-        int bytes = 0;
+    private static int[] indexes(List<Group> groups, Predicate<TermRole> wanted) {
+        IntStream.Builder all = IntStream.builder();
         for (Group group : groups) {
-            bytes += group.gaps().remaining();
+            if (wanted.test(group.role())) {
+                group.forEachIndex(all);
+            }
         }
-        IntBuffer all = IntBuffer.allocate(bytes);
-        groups.forEach(group -> group.forEachIndex(all::put));
-        int[] indexes = Arrays.copyOf(all.array(), all.position());
+        int[] indexes = all.build().toArray();
         Arrays.sort(indexes);
         return indexes;
     }

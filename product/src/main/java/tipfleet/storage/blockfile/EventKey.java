@@ -1,6 +1,8 @@
 package tipfleet.storage.blockfile;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +31,12 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
     private static final int ACCOUNT_AND_ASSET = 10;
     private static final int FIRST_FAMILY = 16;
 
+    /** A bit for each {@link TransferKind.Family}. */
+    private static final int FAMILIES = 0b1111;
+
+    /** A bit for each kind of key that names a topic. */
+    static final int TOPIC_KINDS = ((1 << BlockMember.MOST_TOPICS) - 1) << FIRST_TOPIC;
+
     public static EventKey logs(Address contract) {
         return new EventKey(CONTRACT, Topics.of(contract), null);
     }
@@ -56,45 +64,38 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
 
     /** Gives the keys that a transaction is filed under, some of them twice. */
     public static void forEach(Transaction transaction, Consumer<EventKey> keys) {
-        TermRules.forEach(transaction, (term, role, contract) -> forEach(term, role, contract, keys));
+        TermRules.forEach(transaction, (term, role, contract) -> {
+            ofKinds(kinds(role.bit(), false), term, null).forEach(keys);
+            ofKinds(contract == null ? 0 : kinds(role.bit(), true), term, contract)
+                    .forEach(keys);
+        });
     }
 
-    /** Gives the keys that find a term in that role. */
-    static void forEach(Hash term, TermRole role, @Nullable Address contract, Consumer<EventKey> keys) {
-        switch (role) {
-            case CONTRACT -> keys.accept(new EventKey(CONTRACT, term, null));
-            case ASSET -> keys.accept(new EventKey(ASSET, term, null));
-            case TOPIC_0, TOPIC_1, TOPIC_2, TOPIC_3 -> {
-                int place = role.number - TermRole.TOPIC_0.number;
-                keys.accept(logs(null, place, term));
-                if (contract != null) {
-                    keys.accept(logs(contract, place, term));
-                }
-            }
-            case COIN_PARTY, ERC20_PARTY, ERC721_PARTY, ERC1155_PARTY -> {
-                keys.accept(new EventKey(ACCOUNT, term, null));
-                keys.accept(new EventKey(FIRST_FAMILY + role.number - TermRole.COIN_PARTY.number, term, null));
-                if (contract != null) {
-                    keys.accept(new EventKey(ACCOUNT_AND_ASSET, term, contract));
-                }
-            }
-            case DERIVED_PARTY, HOLDER -> {}
+    /** A key of each of those kinds. */
+    static List<EventKey> ofKinds(int kinds, Hash term, @Nullable Address contract) {
+        List<EventKey> keys = new ArrayList<>(Integer.bitCount(kinds));
+        for (int left = kinds; left != 0; left &= left - 1) {
+            keys.add(new EventKey(Integer.numberOfTrailingZeros(left), term, contract));
         }
+        return keys;
     }
 
-    /** Whether {@link #forEach} gives this key for its term in that role, with some contract. */
+    /** The kinds of the keys that find a term in any of those roles, with its contract or without. Both are sets of bits. */
+    static int kinds(int roles, boolean withContract) {
+        int topics = (roles >>> TermRole.TOPIC_0.number << FIRST_TOPIC) & TOPIC_KINDS;
+        int families = (roles >>> TermRole.COIN_PARTY.number) & FAMILIES;
+        if (withContract) {
+            return topics | (families == 0 ? 0 : 1 << ACCOUNT_AND_ASSET);
+        }
+        return topics
+                | (families == 0 ? 0 : 1 << ACCOUNT | families << FIRST_FAMILY)
+                | ((roles & TermRole.CONTRACT.bit()) == 0 ? 0 : 1 << CONTRACT)
+                | ((roles & TermRole.ASSET.bit()) == 0 ? 0 : 1 << ASSET);
+    }
+
+    /** Whether it finds its term in that role, if the contract fits. */
     boolean finds(TermRole role) {
-        return switch (kind) {
-            case CONTRACT -> role == TermRole.CONTRACT;
-            case ASSET -> role == TermRole.ASSET;
-            case ACCOUNT, ACCOUNT_AND_ASSET ->
-                role.number >= TermRole.COIN_PARTY.number && role.number <= TermRole.ERC1155_PARTY.number;
-            default ->
-                role.number
-                        == (isTopic()
-                                ? TermRole.TOPIC_0.number + kind - FIRST_TOPIC
-                                : TermRole.COIN_PARTY.number + kind - FIRST_FAMILY);
-        };
+        return (kinds(role.bit(), contract != null) >>> kind & 1) != 0;
     }
 
     /** Whether it names a topic of any contract. */
@@ -104,6 +105,11 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
 
     /** The start of a SHA-256 hash, so that one busy contract's keys spread over all shards. */
     public Bytes digest() {
+        return Bytes.wrap(Arrays.copyOf(digest(Hash.newSha256()), Address.BYTES));
+    }
+
+    /** The whole hash, for a caller that makes many. */
+    public byte[] digest(MessageDigest sha256) {
         ByteBuffer text = ByteBuffer.allocate(1 + Address.BYTES + Hash.BYTES).put((byte) kind);
         if (!isTopic()) {
             Objects.requireNonNull(Topics.address(term)).write(text);
@@ -114,11 +120,11 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
         if (isTopic()) {
             term.write(text);
         }
-        Hash digest = Hash.sha256(List.of(Arrays.copyOf(text.array(), text.position())));
-        return Bytes.wrap(Arrays.copyOf(digest.toBytes(), Address.BYTES));
+        sha256.update(text.flip());
+        return sha256.digest();
     }
 
     private boolean isTopic() {
-        return kind >= FIRST_TOPIC && kind < FIRST_TOPIC + BlockMember.MOST_TOPICS;
+        return (TOPIC_KINDS >>> kind & 1) != 0;
     }
 }

@@ -47,4 +47,9 @@ enum TermRole {
     boolean isOfLog() {
         return number <= TOPIC_3.number;
     }
+
+    /** Its place in a set of roles. */
+    int bit() {
+        return 1 << number;
+    }
 }

@@ -26,10 +26,10 @@ final class TermTable {
     private static final int USUAL_LONG_VALUE_BYTES = 1024;
 
     /** The transactions that have a term in one role, with one contract. */
-    record Group(TermRole role, int contract, ByteBuffer gaps) {
+    record Group(TermRole role, int contract, ByteBuffer value, int start, int length) {
         /** They rise. */
         void forEachIndex(IntConsumer action) {
-            ByteBuffer in = gaps.duplicate();
+            ByteBuffer in = value.slice(start, length);
             for (int index = -1; in.hasRemaining(); ) {
                 index += (int) Fields.getVarint(in, "gap");
                 action.accept(index);
@@ -81,9 +81,7 @@ final class TermTable {
             int head = (int) Fields.getVarint(in, "head") - 1;
             int bytes = (int) Fields.getVarint(in, "size");
             groups.add(new Group(
-                    TermRole.of(head & ((1 << TermRole.BITS) - 1)),
-                    head >>> TermRole.BITS,
-                    in.slice(in.position(), bytes)));
+                    TermRole.of(head & ((1 << TermRole.BITS) - 1)), head >>> TermRole.BITS, in, in.position(), bytes));
             in.position(in.position() + bytes);
         }
         return groups;

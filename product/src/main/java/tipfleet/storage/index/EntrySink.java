@@ -9,7 +9,7 @@ public interface EntrySink {
         return SlotFilter.ALL;
     }
 
-    /** False if entries of that key would be dropped, so that they need not be made. */
+    /** False if entries of that key would be dropped, so that they need not be made. Bytes may follow the key. */
     default boolean wants(byte[] key) {
         return true;
     }

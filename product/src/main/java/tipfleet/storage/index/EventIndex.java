@@ -1,7 +1,9 @@
 package tipfleet.storage.index;
 
+import java.security.MessageDigest;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 
 /** Under the digest of each {@link EventKey}, the {@link Postings} of each block that has such a log or transfer. */
 final class EventIndex extends Index {
@@ -15,15 +17,14 @@ final class EventIndex extends Index {
 
     @Override
     public void extract(IndexPass block, EntrySink sink) {
-        block.onEvents((events, pace) -> events.forEachKey((key, indexes) -> {
-            if (key.isBareTopic() == bareTopics) {
-                byte[] digest = key.digest().array();
-                if (sink.wants(digest)) {
-                    Bytes value = Postings.encode(indexes.get(), events.hasMembers());
-                    sink.add(digest, 0, 0, value.array(), 0, value.length());
-                }
-                pace.step();
+        MessageDigest sha256 = Hash.newSha256();
+        block.onEvents((events, pace) -> events.forEachKey(bareTopics, (key, indexes) -> {
+            byte[] digest = key.digest(sha256);
+            if (sink.wants(digest)) {
+                Bytes value = Postings.encode(indexes.get(), events.hasMembers());
+                sink.add(digest, 0, 0, value.array(), 0, value.length());
             }
+            pace.step();
         }));
     }
 

@@ -34,8 +34,11 @@ import tipfleet.serving.http.Standby;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 import tipfleet.serving.rpc.RpcFixture;
+import tipfleet.storage.index.Indexes;
+import tipfleet.storage.run.Gap;
 import tipfleet.storage.search.HeldNeeds;
 import tipfleet.storage.search.Supply;
+import tipfleet.storage.store.NotIndexedException;
 import tipfleet.testing.KnownIssue;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
@@ -261,6 +264,19 @@ class OffloadTest {
 
         Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
         KnownIssue.shows(() -> assertThat(took).isLessThan(Duration.ofSeconds(2)));
+    }
+
+    @Test
+    void aPageThatReachesTopicsWhichAreNotIndexedGetsAnErrorInNoBlocksNameAndNoRefusal() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            throw new NotIndexedException(Indexes.TOPICS, new Gap(0, 7));
+        };
+
+        Wire.Response response = replica.get("/v1/logs?topic0=0x" + "ab".repeat(32));
+
+        assertThat(response.at("/error/code")).isEqualTo("not_indexed");
+        assertThat(response.at("/error/message")).contains("up to 7");
+        assertThat(response.headers()).doesNotContainKeys("Ledger-Block", "Retry-After");
     }
 
     @Test

@@ -298,7 +298,7 @@ class BlockFileTest {
         BlockIndex index = file.loadIndex();
         index.visitHistory(Key.of(new Address(0, 0, 0)), BlockIndex.END, _ -> true);
         BlockEvents events = file.loadEvents(ByteBuffer::allocate);
-        events.forEachKey((_, _) -> {});
+        events.forEachKey(false, (_, _) -> {});
         events.forEachDerivedParty((_, _) -> {});
     }
 

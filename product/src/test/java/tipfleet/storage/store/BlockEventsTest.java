@@ -56,11 +56,15 @@ class BlockEventsTest {
             BlockEvents events = ParsedEvents.of(file(block, level), () -> {});
 
             Map<EventKey, BitSet> listed = new HashMap<>();
-            events.forEachKey((key, indexes) -> {
-                assertThat(listed.put(key, events.transactions(List.of(key)))).isNull();
-                assertThat(IntStream.of(indexes.get()).distinct().toArray())
-                        .isEqualTo(listed.get(key).stream().toArray());
-            });
+            for (boolean bare : List.of(false, true)) {
+                events.forEachKey(bare, (key, indexes) -> {
+                    assertThat(key.isBareTopic()).isEqualTo(bare);
+                    assertThat(listed.put(key, events.transactions(List.of(key))))
+                            .isNull();
+                    assertThat(IntStream.of(indexes.get()).distinct().toArray())
+                            .isEqualTo(listed.get(key).stream().toArray());
+                });
+            }
 
             assertThat(listed).isEqualTo(expected);
             assertThat(events.transactions(List.of(EventKey.transfers(new Address(9, 9, 9))))
