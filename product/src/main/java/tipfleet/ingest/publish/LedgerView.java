@@ -43,7 +43,7 @@ public record LedgerView(
         rewinding = Boolean.TRUE.equals(rewinding);
     }
 
-    /** Whether that block is among {@code blocks}, and not on the head's branch. */
+    /** Whether that block is among {@link #blocks}, and not on the head's branch. */
     boolean hasLeft(BlockHeader block) {
         return blocks.stream().anyMatch(known -> known.hash().equals(block.hash()))
                 && !branchOf(head).contains(block.hash());
