@@ -419,19 +419,31 @@ final class ClientConnection {
         Client asker = clientOf(request.sender());
         Call asked =
                 new Call(route, request.target(), position(request), request.body(), asker.share(), pending.deadline());
-        if (pending.bill == null) {
-            Bill.Kind kind = open == null ? Bill.Kind.REQUEST : open.isEventStream() ? Bill.Kind.TURN : Bill.Kind.PART;
-            pending.bill = port.meter.open(asker, request.sender(), asked, kind, pending.arrivedNanos);
-        }
-        Call call = asked.tracedBy(pending.bill);
+        Bill bill = pending.bill != null ? pending.bill : billFor(pending, asker, asked);
+        pending.bill = bill;
+        Call call = bill == null ? asked : asked.tracedBy(bill);
         LedgerToken after = request.after();
-        if (!pending.bill.admit()) {
+        if (bill != null && !bill.admit()) {
             pending.refused(Bill.OVER_QUOTA);
         } else if (after == null || open != null) {
             answer(call, pending);
         } else {
             dispatcher.ledgerAfter.answer(after, call.client(), call.deadline(), to -> answer(call, to), pending);
         }
+    }
+
+    /** Null if nobody needs its figures. A proxy is told each request's cost. */
+    private @Nullable Bill billFor(PendingRequest pending, Client asker, Call call) {
+        Sender sender = pending.request.sender();
+        int weight = isProxy || port.meter.needsBill(sender)
+                ? 1
+                : open == null ? dispatcher.sampler.weightOf(pending.arrivedNanos) : 0;
+        Bill.Kind kind = open == null ? Bill.Kind.REQUEST : open.isEventStream() ? Bill.Kind.TURN : Bill.Kind.PART;
+        return weight == 0
+                ? null
+                : port.meter
+                        .open(asker, sender, call, kind, pending.arrivedNanos)
+                        .standingFor(weight);
     }
 
     private void answer(Call call, Recipient recipient) {

@@ -33,6 +33,7 @@ import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.usage.Client;
+import tipfleet.serving.usage.RequestSampler;
 import tipfleet.serving.usage.Sender;
 import tipfleet.serving.usage.SocketMeter;
 
@@ -56,6 +57,7 @@ final class Dispatcher {
     final WriteTurns writes;
     final SharedTurns streams;
     final WatchTurns watchers;
+    final RequestSampler sampler = new RequestSampler();
     final SocketBacklog backlog = new SocketBacklog();
     final SendBuffer sendBuffer = new SendBuffer();
 

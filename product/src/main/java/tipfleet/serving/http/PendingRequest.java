@@ -32,7 +32,7 @@ final class PendingRequest implements Recipient {
     /** What its answer has of the connection's {@link AnswerRoom}. */
     int reservedBytes;
 
-    /** Set once its call has begun. */
+    /** Set once its call has begun, if anyone needs its figures. */
     @Nullable
     Bill bill;
 

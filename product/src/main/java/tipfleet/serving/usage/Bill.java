@@ -39,6 +39,9 @@ public final class Bill implements RequestTrace {
     final Call call;
     final Waits waits = new Waits();
 
+    /** How many requests its waits stand for in the metrics. */
+    int weight = 1;
+
     private final RequestMeter meter;
     private final Client client;
     private final Kind kind;
@@ -62,6 +65,12 @@ public final class Bill implements RequestTrace {
         this.arrivedNanos = arrivedNanos;
         account = meter.quotas.accountOf(client, sender);
         allowance = account == null ? null : account.allowance();
+    }
+
+    /** See {@link RequestSampler}. */
+    public Bill standingFor(int requests) {
+        weight = requests;
+        return this;
     }
 
     public Client client() {

@@ -86,6 +86,10 @@ public final class ClientQuotas {
         return named.isEmpty() ? null : unlimited;
     }
 
+    boolean counts(Sender sender) {
+        return sender.quota() > 0 || !listed.isEmpty();
+    }
+
     void describeIn(PrometheusRegistry registry) {
         describe(registry, "cost_total", "The cost of what each client was answered.", Usage::cost);
         describe(registry, "refusals_total", "Requests that were over each client's quota.", Usage::refusals);

@@ -28,6 +28,11 @@ public final class RequestMeter {
         this.metrics = metrics;
     }
 
+    /** Whether a quota, the slow log or the sender needs this request's own figures. */
+    public boolean needsBill(Sender sender) {
+        return slowLog != null || sender.wantsTiming() || quotas.counts(sender);
+    }
+
     public Bill open(Client client, Sender sender, Call call, Bill.Kind kind, long arrivedNanos) {
         return new Bill(this, client, sender, call, kind, arrivedNanos);
     }
@@ -57,14 +62,14 @@ public final class RequestMeter {
 
     void ended(Bill bill, String outcome, long arrivedNanos) {
         Waits waits = bill.waits;
-        (bill.wasAdmitted() ? admitted : overQuota).increment();
+        (bill.wasAdmitted() ? admitted : overQuota).add(bill.weight);
         if (waits.proofWasAwaited()) {
-            metrics.waitedForGate(1, waits.proofNanos());
+            metrics.waitedForGate(bill.weight, waits.proofNanos());
         }
-        add(proofNanos, waits.proofNanos());
-        add(replicaNanos, waits.replicaNanos());
-        add(archiveNanos, waits.archiveNanos());
-        add(upstreamNanos, waits.upstreamNanos());
+        add(proofNanos, bill.weight * waits.proofNanos());
+        add(replicaNanos, bill.weight * waits.replicaNanos());
+        add(archiveNanos, bill.weight * waits.archiveNanos());
+        add(upstreamNanos, bill.weight * waits.upstreamNanos());
         if (slowLog != null) {
             slowLog.offer(bill, outcome, System.nanoTime() - arrivedNanos);
         }
