@@ -120,6 +120,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so the coordinator deals each gateway a part, in proportion to its rate. |
 | [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proved its tip. |
 | [Gateway cores](gateway-cores.md) | Half of what a request costs a gateway is the kernel, and each further thread makes it dearer, so the default is two to four. |
+| [One bill for each request](one-bill-a-request.md) | Quotas, timing and the slow log share one record. It costs 9% of the cheapest request, so unmetered ones are only sampled. |
 | [One hub](one-hub.md) | One thread has a gateway's links, and load keeps calls in their cell. A simulation runs the real routing; real machines found five faults that it missed. |
 | [Gateway overload](gateway-overload.md) | A gateway measures how far each replica is behind, and sends extra attempts only to those that keep up. Its limits are **replaced** by [windows](admission.md). |
 | [Admission](admission.md) | Replicas set windows by their measured speed, and one queue decides by client, cost and deadline. |
