@@ -1,7 +1,6 @@
 package tipfleet.runtime.os;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,18 +13,31 @@ public final class HeapKeeper implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(HeapKeeper.class);
 
     /** Also the least time between two of its pauses. */
-    private static final long INTERVAL_SECONDS = 30;
+    private static final long SHORTEST_INTERVAL_SECONDS = 30;
+
+    /** A rise in the load grows every replica's heap at once. Random intervals keep their pauses apart, so that hedges can hide them. */
+    private static final long LONGEST_INTERVAL_SECONDS = 180;
 
     private long settledBytes = Runtime.getRuntime().totalMemory();
 
     HeapKeeper() {}
 
     public static AutoCloseable start() {
-        ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("heap-keeper").daemon().factory());
-        thread.scheduleWithFixedDelay(
-                Lifecycle.orCrash(new HeapKeeper()), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
-        return thread;
+        Thread thread =
+                Thread.ofPlatform().name("heap-keeper").daemon().start(Lifecycle.orCrash(new HeapKeeper()::keep));
+        return thread::interrupt;
+    }
+
+    private void keep() {
+        try {
+            while (true) {
+                TimeUnit.SECONDS.sleep(
+                        ThreadLocalRandom.current().nextLong(SHORTEST_INTERVAL_SECONDS, LONGEST_INTERVAL_SECONDS));
+                run();
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("the heap is no longer kept");
+        }
     }
 
     @Override
