@@ -227,8 +227,10 @@ final class Replica implements AutoCloseable {
             proved = true;
             wakeUpkeep();
         }
-        if (session.gate().ready() || progress.catchingUp()) {
-            relay.yieldToQueries(session.gate().ready());
+        boolean ready = session.gate().ready();
+        // A benched replica needs its time as much as a serving one.
+        if (ready || session.gate().standing().refusal() == Refusal.CATCHING_UP) {
+            relay.yieldToQueries(ready);
         }
         source.importsFirst.setLacking(progress.lacks(store::has));
         String status = report.update(progress);
