@@ -95,6 +95,7 @@ class WatchIT {
         assertThat(watchers).allMatch(watcher -> watcher.forks > 0);
 
         awaitSealed(busy.height());
+        fleet.kill("replica-0");
         fleet.wipe("replica-0");
         fleet.restart("replica-0");
         fleet.query("replica-0", "/v1/tip");

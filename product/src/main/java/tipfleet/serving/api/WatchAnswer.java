@@ -37,14 +37,16 @@ public final class WatchAnswer {
         /** Deeper than any fork that the fleet follows by itself. */
         private static final int MOST_NEAR_BLOCKS = 1024;
 
-        private final ByteBuffer bytes = ByteBuffer.wrap(name().getBytes(ISO_8859_1));
-
         static ByteBuffer of(long blocks) {
-            return (blocks <= MOST_NEAR_BLOCKS ? NEAR : FAR).bytes.duplicate();
+            return (blocks <= MOST_NEAR_BLOCKS ? NEAR : FAR).bytes();
         }
 
         public boolean is(Answer answer) {
-            return bytes.equals(answer.body());
+            return bytes().equals(answer.body());
+        }
+
+        private ByteBuffer bytes() {
+            return ByteBuffer.wrap(name().getBytes(ISO_8859_1));
         }
     }
 
@@ -112,7 +114,7 @@ public final class WatchAnswer {
         return !blocks.isEmpty() && blocks.getLast().id() != null;
     }
 
-    /** @param midEvent whether the watcher's last turn ended inside an event, whose block is then this turn's first */
+    /** What a watcher of those accounts gets. If its last turn ended inside an event, that block is this turn's first. */
     public Share shareOf(AccountSet accounts, boolean midEvent) {
         int[] own = items.isEmpty()
                 ? new int[0]
