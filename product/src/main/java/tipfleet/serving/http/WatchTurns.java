@@ -50,13 +50,14 @@ final class WatchTurns implements SharedTurns.Sharing {
         private static final String MID_EVENT = "+";
 
         static Place parse(String text) {
-            return new Place(Lane.values()[text.charAt(1) - '0'], text.startsWith(MID_EVENT), text.substring(2));
+            int space = text.indexOf(' ');
+            return new Place(
+                    Lane.valueOf(text.substring(1, space)), text.startsWith(MID_EVENT), text.substring(space + 1));
         }
 
         @Override
-        @SuppressWarnings("EnumOrdinal") // It never leaves this process.
         public String toString() {
-            return (midEvent ? MID_EVENT : "=") + lane.ordinal() + shared;
+            return (midEvent ? MID_EVENT : "=") + lane + " " + shared;
         }
     }
 
