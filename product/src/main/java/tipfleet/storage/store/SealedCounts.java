@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,13 @@ final class SealedCounts {
      */
     long between(Address account, boolean withDerived, long above, long top) {
         List<Long> heights = LongStream.rangeClosed(above + 1, top).boxed().toList();
-        Function<Long, Integer> count = height -> count(new Question(sealed.block(height), account, withDerived));
-        List<@Nullable Integer> small = OverlappedReads.each(heights, USUAL_BYTES, count::apply);
+        Function<Long, @Nullable Integer> count =
+                height -> count(new Question(sealed.block(height), account, withDerived));
+        List<@Nullable Integer> small = OverlappedReads.each(heights, USUAL_BYTES, count);
         long sum = 0;
         for (int i = 0; i < heights.size(); i++) {
             Integer counted = small.get(i);
-            sum += counted != null ? counted : count.apply(heights.get(i));
+            sum += counted != null ? counted : Objects.requireNonNull(count.apply(heights.get(i)));
         }
         return sum;
     }
