@@ -27,7 +27,7 @@ import tipfleet.storage.run.SortedRun;
  *
  * <ol>
  *   <li>recent headers, of {@link Rank#HEADERS};
- *   <li>the balances of this replica's shards, and the old headers and waiting hashes of which it is the first owner. These and the next five are {@link Rank#OWN_PARTS};
+ *   <li>the balances of this replica's shards, bases of lists that have one part, and the old headers and waiting hashes of which it is the first owner. These and the next five are {@link Rank#OWN_PARTS};
  *   <li>sharded parts of which it is the first owner, and then the second;
  *   <li>its later copies of hashes and old headers;
  *   <li>other owners' balances;
@@ -127,9 +127,10 @@ public final class Retention {
             case EVERYONE -> ownerRank(part) == Duties.NEVER ? OTHER_BALANCES : EVERYONE;
             case OWNERS -> {
                 int rank = ownerRank(part);
-                yield rank == Duties.NEVER || isUnsearched(part.run())
-                        ? SPARE
-                        : ownerTier(part.run(), rank) + BAND * band(part.run());
+                if (rank == Duties.NEVER || isUnsearched(part.run())) {
+                    yield SPARE;
+                }
+                yield isTinyBase(part.run()) ? EVERYONE : ownerTier(part.run(), rank) + BAND * band(part.run());
             }
             case SPARE -> SPARE;
         };
@@ -154,7 +155,12 @@ public final class Retention {
                 : run.format().isHashed();
     }
 
-    /** A search visits every unfolded run, and a page needs many headers. A base costs it one read or two, but one of a single part takes next to no room. */
+    /** A base of lists in a single part takes next to no room. As the oldest of its tier, it would otherwise be evicted first. */
+    private static boolean isTinyBase(SortedRun run) {
+        return run.kind().isBase() && !run.kind().isHashed() && run.partCount() == 1;
+    }
+
+    /** A search visits every unfolded run, and a page needs many headers. A base costs it one read or two, but one of a single part takes little room. */
     private int band(SortedRun run) {
         if (run.kind().isBase()) {
             return run.kind().source().equals(Indexes.BLOCKS) || run.partCount() == 1 ? 0 : 1;

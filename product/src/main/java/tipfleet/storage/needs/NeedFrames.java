@@ -36,7 +36,7 @@ import tipfleet.storage.search.Supply.Span;
  * its tag (1). A field in braces follows its length (4). Readers throw if the bytes are malformed.
  *
  * <pre>
- * needs     0  at owners    {search} | in a base (1) | {sequel, or nothing}
+ * needs     0  at owners    {search} | in a base (1) | {sequel, or nothing} | {the need ahead, or nothing}
  *           1  in a run     {search} | {the run's local name} | salt (8) | {sequel, or nothing}
  *           2  block range  the block's header | its size (8) | digest (32) | position (8) | length (4) | after damage (1)
  *           3  bundle       last height (8)
@@ -45,6 +45,7 @@ import tipfleet.storage.search.Supply.Span;
  *           1  a head       {entries} | the bitmap's top (8) | {its value} | extras
  *           2  content      {bytes}
  *           3  failure      unavailable 0, missing 1, suspect 2 or declined 3 (1)
+ *           4  with a head  a supply of entries | a supply of a head
  * extras                    {settled records} | {spans: its block's place among those (4), position (8), {bytes}}
  * </pre>
  *
@@ -63,6 +64,7 @@ public final class NeedFrames {
     private static final int HEAD = 1;
     private static final int CONTENT = 2;
     private static final int FAILURE = 3;
+    private static final int WITH_HEAD = 4;
     private static final int FAILURE_BYTES = 2;
     private static final List<Failure> FAILURES =
             List.of(Failure.UNAVAILABLE, Failure.MISSING, Failure.SUSPECT, Failure.DECLINED);
@@ -76,14 +78,16 @@ public final class NeedFrames {
     public static void writeNeeds(ByteBuf out, List<Need> needs) {
         for (Need need : needs) {
             switch (need) {
-                case Need.AtOwners(Search search, boolean inBase, Need.Sequel sequel) -> {
+                case Need.AtOwners(Search search, boolean inBase, Need.Sequel sequel, Need.InRun ahead) -> {
                     sized(out.writeByte(AT_OWNERS), _ -> SearchFrames.write(out, search));
                     write(out.writeBoolean(inBase), sequel);
+                    sized(out, _ -> {
+                        if (ahead != null) {
+                            write(out, ahead);
+                        }
+                    });
                 }
-                case Need.InRun(Search search, SortedRun run, Shards shards, Need.Sequel sequel) -> {
-                    sized(out.writeByte(IN_RUN), _ -> SearchFrames.write(out, search));
-                    write(write(out, run).writeLong(shards.salt()), sequel);
-                }
+                case Need.InRun read -> write(out.writeByte(IN_RUN), read);
                 case Need.BlockRange(BlockInfo block, long position, int length, boolean afterDamage) ->
                     out.writeByte(BLOCK_RANGE)
                             .writeBytes(Fields.putHeader(ByteBuffer.allocate(Fields.HEADER_BYTES), block.header())
@@ -105,9 +109,9 @@ public final class NeedFrames {
             int tag = in.readByte();
             needs.add(
                     switch (tag) {
-                        case AT_OWNERS -> new Need.AtOwners(readSearch(in), in.readBoolean(), readSequel(in));
+                        case AT_OWNERS -> new Need.AtOwners(readSearch(in), in.readBoolean(), readSequel(in), readAhead(field(in)));
                         case IN_RUN ->
-                            new Need.InRun(readSearch(in), readRun(in), new Shards(in.readLong()), readSequel(in));
+readInRun(in);
                         case BLOCK_RANGE -> readRange(in);
                         case BUNDLE -> new Need.Bundle(in.readLong());
                         default -> throw new IllegalArgumentException("a need has the tag " + tag);
@@ -130,22 +134,38 @@ public final class NeedFrames {
     public static List<Supply> readSupplies(ByteBuf in) {
         List<Supply> supplies = new ArrayList<>();
         while (in.isReadable()) {
-            int tag = in.readByte();
-            supplies.add(
-                    switch (tag) {
-                        case ENTRIES -> new Supply.Entries(SearchFrames.readFindings(field(in)), readExtras(in));
-                        case HEAD -> {
-                            List<RunEntry> newest = SearchFrames.readEntries(field(in));
-                            HeightBitmap older =
-                                    HeightBitmap.of(in.readLong(), field(in).nioBuffer());
-                            yield new Supply.BaseHead(new Head(newest, older), readExtras(in));
-                        }
-                        case CONTENT -> new Supply.Content(readBytes(in));
-                        case FAILURE -> FAILURES.get(in.readByte());
-                        default -> throw new IllegalArgumentException("a supply has the tag " + tag);
-                    });
+            supplies.add(readSupply(in));
         }
         return supplies;
+    }
+
+    private static void write(ByteBuf out, Need.InRun need) {
+        sized(out, _ -> SearchFrames.write(out, need.search()));
+        write(write(out, need.run()).writeLong(need.shards().salt()), need.sequel());
+    }
+
+    private static Need.InRun readInRun(ByteBuf in) {
+        return new Need.InRun(readSearch(in), readRun(in), new Shards(in.readLong()), readSequel(in));
+    }
+
+    private static Need.@Nullable InRun readAhead(ByteBuf field) {
+        return field.isReadable() ? readInRun(field) : null;
+    }
+
+    private static Supply readSupply(ByteBuf in) {
+        int tag = in.readByte();
+        return switch (tag) {
+            case ENTRIES -> new Supply.Entries(SearchFrames.readFindings(field(in)), readExtras(in));
+            case HEAD -> {
+                List<RunEntry> newest = SearchFrames.readEntries(field(in));
+                HeightBitmap older = HeightBitmap.of(in.readLong(), field(in).nioBuffer());
+                yield new Supply.BaseHead(new Head(newest, older), readExtras(in));
+            }
+            case WITH_HEAD -> new Supply.WithHead((Supply.Entries) readSupply(in), (Supply.BaseHead) readSupply(in));
+            case CONTENT -> new Supply.Content(readBytes(in));
+            case FAILURE -> FAILURES.get(in.readByte());
+            default -> throw new IllegalArgumentException("a supply has the tag " + tag);
+        };
     }
 
     private static void write(ByteBuf out, Supply supply) {
@@ -158,6 +178,10 @@ public final class NeedFrames {
                 sized(out.writeByte(HEAD), _ -> SearchFrames.writeEntries(out, head.newest()));
                 write(out.writeLong(head.older().top()), head.older().toValue());
                 write(out, extras);
+            }
+            case Supply.WithHead(Supply entries, Supply head) -> {
+                write(out.writeByte(WITH_HEAD), entries);
+                write(out, head);
             }
             case Supply.Content(Bytes bytes) -> write(out.writeByte(CONTENT), bytes.array());
             case Failure failure -> out.writeByte(FAILURE).writeByte(FAILURES.indexOf(failure));

@@ -117,12 +117,25 @@ public final class NeedMeeter {
                 });
     }
 
+    /** A gateway reads the base meanwhile, since most such searches go on to it. If that fails, the replica asks for it by name. */
     private CompletableFuture<Supply> atOwners(Need.AtOwners need, OpenRound round) {
         Search search = need.search();
         Index kept = need.inBase() ? Objects.requireNonNull(search.kind().base()) : search.kind();
+        CompletableFuture<Supply> ahead = isGateways && need.ahead() != null ? meetApart(need.ahead(), round) : null;
         return round.ask(round.keepers.holders(kept, search.key().point()), search)
                 .thenCompose(found -> extras(found.entries(), need.sequel(), search, round)
-                        .thenApply(extras -> new Supply.Entries(found, extras)));
+                        .thenApply(extras -> new Supply.Entries(found, extras)))
+                .thenCompose(met -> ahead == null || met.findings().entries().size() == search.limit()
+                        ? CompletableFuture.completedFuture(met)
+                        : ahead.thenApply(
+                                below -> below instanceof Supply.BaseHead head ? new Supply.WithHead(met, head) : met));
+    }
+
+    /** In a round of its own, so that a full archive does not fail a search which the owners can settle. It ends with the other round. */
+    private CompletableFuture<Supply> meetApart(Need need, OpenRound other) {
+        CompletableFuture<List<Supply>> apart = meet(List.of(need), other.keepers, other.client, other.deadlineNanos);
+        var _ = other.result.whenComplete((_, _) -> apart.cancel(false));
+        return apart.handle((supplies, cancelled) -> cancelled == null ? supplies.getFirst() : Failure.UNAVAILABLE);
     }
 
     private CompletableFuture<Supply> inRun(Need.InRun need, OpenRound round) {

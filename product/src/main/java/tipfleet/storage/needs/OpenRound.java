@@ -33,10 +33,10 @@ final class OpenRound {
     final CompletableFuture<List<Supply>> result = new CompletableFuture<>();
 
     final Keepers keepers;
+    final InetAddress client;
+    final long deadlineNanos;
 
     private final int needs;
-    private final InetAddress client;
-    private final long deadlineNanos;
     private final FairBudget.Holding memory;
     private final FairBudget.Holding readMemory;
 

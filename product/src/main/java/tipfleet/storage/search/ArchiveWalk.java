@@ -52,14 +52,17 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
     private final Search search;
     private final Catalog catalog;
     private final Need.@Nullable Sequel sequel;
+    private final Need.@Nullable InRun askedAhead;
     private final Places places;
     private final QueryReads reads;
 
-    ArchiveWalk(Search search, Catalog catalog, Need.@Nullable Sequel sequel, Places places, QueryReads reads) {
+    /** @param askedAhead a base's need that went with the owners' search. Its limit is that of before their findings */
+    ArchiveWalk(Search search, Catalog catalog, Need.@Nullable Sequel sequel, Need.@Nullable InRun askedAhead, Places places, QueryReads reads) {
         super(search, new ArrayList<>());
         this.search = search;
         this.catalog = catalog;
         this.sequel = sequel;
+        this.askedAhead = askedAhead;
         this.places = places;
         this.reads = reads;
     }
@@ -76,6 +79,13 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
             askAhead(bases);
             throw e;
         }
+    }
+
+    /** What a falling search will ask of a base below its start. Null if this disk has the part, or only this replica may read it. */
+    Need.@Nullable InRun needBelow(SortedRun base) {
+        return places.local().has(base.partOf(search.key().point())) || places.archived().needsVouching(base)
+                ? null
+                : needOfHead(base, search.over(search.range().from(base.last())));
     }
 
     /**
@@ -105,6 +115,8 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
         ScanRange range = rest.range();
         if (range.ascending()) {
             return new Need.InRun(rest, base, catalog.shards(), null);
+        } else if (askedAhead != null && askedAhead.run().equals(base)) {
+            return askedAhead;
         }
         long bottom = sequel == null ? base.first() : range.bottom();
         Search asked = rest.over(new ScanRange(bottom, range.top(), false, range.pastIndex(), range.limit()));

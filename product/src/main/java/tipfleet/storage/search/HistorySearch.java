@@ -47,6 +47,7 @@ public final class HistorySearch {
 
         Need.@Nullable Sequel sequel;
         OwnerChoice.@Nullable Question question;
+        Need.@Nullable InRun askedAhead;
 
         @Nullable
         CompletableFuture<Catalog> newerCatalog;
@@ -144,13 +145,16 @@ public final class HistorySearch {
             catalog = catalogs.newest();
             progress.catalog = catalog;
             progress.sequel = sequelOf(search, catalog);
-            progress.question = owners.questionFor(rest(search, progress), catalog, duties, progress.sequel);
+            Search rest = rest(search, progress);
+            var walk = new ArchiveWalk(rest, catalog, progress.sequel, null, places, reads);
+            progress.question = owners.questionFor(rest, catalog, duties, progress.sequel, walk::needBelow);
         }
         if (progress.question != null) {
             if (!(reads.get(progress.question.need, places.own()) instanceof Supply.Entries answer)) {
                 throw new HistoryUnavailableException("the owners of old history are too slow", null);
             }
             progress.found = progress.found.followedBy(progress.question.answered(answer.findings()));
+            progress.askedAhead = progress.question.need.ahead();
             progress.question = null;
         }
         if (!progress.found.complete(search)) {
@@ -174,13 +178,13 @@ public final class HistorySearch {
         archiveReadNanos = System.nanoTime();
         try {
             try {
-                return new ArchiveWalk(rest, known, progress.sequel, places, reads).find();
+                return new ArchiveWalk(rest, known, progress.sequel, progress.askedAhead, places, reads).find();
             } catch (ArchiveWalk.UnreadPartException e) {
                 Catalog newest = e.failure == Supply.Failure.MISSING ? reads.resultOf(refresh(progress)) : known;
                 if (newest.equals(known)) {
                     throw e;
                 }
-                return new ArchiveWalk(rest, newest, sequelOf(rest, newest), places, reads).find();
+                return new ArchiveWalk(rest, newest, sequelOf(rest, newest), null, places, reads).find();
             }
         } catch (ArchiveWalk.UnreadPartException | IOException e) {
             throw new HistoryUnavailableException("neither an owner nor the archive gave old history: " + e, e);

@@ -25,8 +25,10 @@ public sealed interface Need {
      *
      * @param search it names the asker's branch
      * @param inBase whether the search begins in a base, whose owners may differ from the index's own
+     * @param ahead what the query will want next unless the owners fill the search's limit. The source may then meet both, with {@link
+     *     Supply.WithHead}
      */
-    record AtOwners(Search search, boolean inBase, @Nullable Sequel sequel) implements Need {}
+    record AtOwners(Search search, boolean inBase, @Nullable Sequel sequel, @Nullable InRun ahead) implements Need {}
 
     /**
      * A search of the key's part of one run in the archive. It is met with {@link Supply.Entries} that are complete, or with {@link

@@ -2,6 +2,7 @@ package tipfleet.storage.search;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.duty.Duties;
@@ -23,9 +24,13 @@ final class OwnerChoice {
         misses = new PeerMisses(clock);
     }
 
-    /** Null if the search should go straight to the archive. */
+    /**
+     * Null if the search should go straight to the archive.
+     *
+     * @param headOf gives the need of a base that is left to the archive, or null
+     */
     @Nullable
-    Question questionFor(Search rest, Catalog catalog, Duties duties, Need.@Nullable Sequel sequel) {
+    Question questionFor(Search rest, Catalog catalog, Duties duties, Need.@Nullable Sequel sequel, Function<SortedRun, Need.@Nullable InRun> headOf) {
         SortedRun base = baseAhead(rest, catalog);
         Index kept = base != null && base.covers(rest.range().start()) ? base.kind() : rest.kind();
         // Other owners are unlikely to have what the first has found no room for.
@@ -42,7 +47,8 @@ final class OwnerChoice {
         Search asked = base != null && sparesBase
                 ? rest.over(rest.range().within(base.last() + 1, rest.range().top()))
                 : rest;
-        return new Question(new Need.AtOwners(asked, kept.isBase(), sequel), rest, doubtful, base, sparesBase);
+        Need.InRun ahead = base != null && sparesBase ? headOf.apply(base) : null;
+        return new Question(new Need.AtOwners(asked, kept.isBase(), sequel, ahead), rest, doubtful, base, sparesBase);
     }
 
     /** The base in which a search begins, or else the first that it comes down to. Its owners may not be the index's own. */

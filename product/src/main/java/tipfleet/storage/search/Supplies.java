@@ -58,6 +58,11 @@ public final class Supplies {
                 + switch (supply) {
                     case Supply.Entries(Findings found, Supply.Extras extras) -> bytes(found.entries()) + add(extras);
                     case Supply.BaseHead(var head, Supply.Extras extras) -> bytes(head.newest()) + add(extras);
+                    case Supply.WithHead(Supply entries, Supply head) ->
+                        add(need, entries)
+                                + (need instanceof Need.AtOwners asked && asked.ahead() instanceof Need.InRun ahead
+                                        ? add(ahead, head)
+                                        : 0);
                     case Supply.Content(Bytes bytes) -> {
                         if (need instanceof Need.BlockRange range && bytes.length() == range.length()) {
                             add(new Held(range.block(), range.position(), bytes, range));

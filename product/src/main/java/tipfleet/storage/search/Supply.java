@@ -14,6 +14,9 @@ public sealed interface Supply {
     /** What a base has for a search. */
     record BaseHead(Head head, Extras extras) implements Supply {}
 
+    /** The owners' findings, and what the base below them has for {@link Need.AtOwners#ahead}. */
+    record WithHead(Entries entries, BaseHead ahead) implements Supply {}
+
     /** Bytes that the replica has yet to check. */
     record Content(Bytes bytes) implements Supply {}
 

@@ -43,9 +43,9 @@ class RetentionTest {
     }
 
     @Test
-    void aBaseOfOnePartIsKeptLikeARecentRunAndALargerOneLast(@TempDir Path folder) throws IOException {
+    void aBaseOfOnePartOutlastsRecentRunsAndALargerOneGoesBeforeThem(@TempDir Path folder) throws IOException {
         try (LocalRuns local = new LocalRuns(folder, 8, Indexes.STANDARD)) {
-            assertThat(tier(local, Indexes.EVENTS.base(), 0, 0)).isEqualTo(tier(local, Indexes.EVENTS, 0));
+            assertThat(tier(local, Indexes.EVENTS.base(), 2, 0)).isLessThan(tier(local, Indexes.EVENTS, 0));
             assertThat(tier(local, Indexes.EVENTS.base(), 0)).isGreaterThan(tier(local, Indexes.EVENTS, 2));
         }
     }

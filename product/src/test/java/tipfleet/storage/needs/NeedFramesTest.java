@@ -69,7 +69,7 @@ class NeedFramesTest {
     @Test
     void aRoundThatIsCutShortOrTooLongIsRefused() {
         NeedFrames.writeNeeds(
-                link, Collections.nCopies(NeedSource.MOST_NEEDS + 1, new Need.AtOwners(SEARCH, false, null)));
+                link, Collections.nCopies(NeedSource.MOST_NEEDS + 1, new Need.AtOwners(SEARCH, false, null, null)));
 
         assertThatThrownBy(() -> NeedFrames.readNeeds(link.slice(0, 20))).isInstanceOf(IndexOutOfBoundsException.class);
         assertThatThrownBy(() -> NeedFrames.readNeeds(link)).hasMessage("too many needs");

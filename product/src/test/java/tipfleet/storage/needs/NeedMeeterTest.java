@@ -203,9 +203,30 @@ class NeedMeeterTest {
 
     @Test
     void ownersThatAreSilentOrAbsentProveNothing() {
-        Supply.Entries supply = (Supply.Entries) meet(new Need.AtOwners(history.search, true, null));
+        Supply.Entries supply = (Supply.Entries) meet(new Need.AtOwners(history.search, true, null, null));
 
         assertThat(supply.findings().complete(history.search)).isFalse();
+    }
+
+    @Test
+    void theBaseBelowTheOwnersRunsComesWithTheirFindingsUnlessItCannotBeRead() {
+        Need need = new Need.AtOwners(history.search, false, null, history.inBase());
+
+        assertThat(((Supply.WithHead) meet(need)).ahead().extras().spans()).hasSize(1);
+        bucket.setAway(true);
+        assertThat(meet(need)).isInstanceOf(Supply.Entries.class);
+    }
+
+    @Test
+    void aSearchThatTheOwnersSettleDoesNotWaitForTheBase() {
+        var hanging = new CompletableFuture<Optional<byte[]>>();
+        archive = _ -> hanging;
+        keepers.owners = List.of("owner");
+        keepers.answer = (_, _) -> new Findings(List.of(history.record()), -1);
+
+        assertThat(start(List.of(new Need.AtOwners(history.search, false, null, history.inBase())), CLIENT))
+                .isCompletedWithValueMatching(met -> met.getFirst() instanceof Supply.Entries);
+        assertThat(hanging).isCancelled();
     }
 
     @Test
@@ -242,7 +263,7 @@ class NeedMeeterTest {
         archive = bucket::read;
 
         assertThat(meet(history.range(false))).isEqualTo(Failure.UNAVAILABLE);
-        assertThat(meet(new Need.AtOwners(history.search, false, null))).isInstanceOf(Supply.Entries.class);
+        assertThat(meet(new Need.AtOwners(history.search, false, null, null))).isInstanceOf(Supply.Entries.class);
         assertThat(start(List.of(history.range(false)), OTHER_CLIENT).join())
                 .hasOnlyElementsOfType(Supply.Content.class);
 
@@ -356,7 +377,7 @@ class NeedMeeterTest {
             return new RunEntry(HEIGHT, 0, Bytes.wrap(SettledRecord.encode(header)));
         }
 
-        Need inBase() {
+        Need.InRun inBase() {
             return new Need.InRun(search, hashes, SHARDS, new Need.Sequel(headers, SHARDS, HEIGHT + 1));
         }
 

@@ -60,7 +60,7 @@ public final class HeldNeeds implements NeedSource {
     /** The same for a search that only owners are asked. */
     public void askOwners(long number) {
         var key = new RunKey(number, Bytes.EMPTY);
-        require(new Need.AtOwners(new Search(Indexes.BALANCES, key, ScanRange.down(0, 0, 1)), false, null));
+        require(new Need.AtOwners(new Search(Indexes.BALANCES, key, ScanRange.down(0, 0, 1)), false, null, null));
     }
 
     private void require(Need need) {

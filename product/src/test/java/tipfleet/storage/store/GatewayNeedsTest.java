@@ -1,5 +1,6 @@
 package tipfleet.storage.store;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
@@ -10,7 +11,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.FeatureLevel;
@@ -28,7 +28,12 @@ import tipfleet.storage.needs.NeedMeeter;
 import tipfleet.storage.search.Need;
 import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
-import tipfleet.storage.search.PeerSearch;
+import tipfleet.storage.search.Findings;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.index.Index;
+import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.Suspensions;
 
 /** A replica with no history on its disk, whose queries are suspended while a gateway meets their needs in the archive. */
@@ -46,10 +51,10 @@ class GatewayNeedsTest {
 
     private final LongAdder gatewayReads = new LongAdder();
     private NeedSource gateway;
+    private Catalog catalog;
 
-    @BeforeEach
-    void growAndEvict() throws IOException {
-        fleet = new StoreFleet(folder, 1, 1, 1L << 32, Stores.FOLDING);
+    private void growAndEvict(int replicas) throws IOException {
+        fleet = new StoreFleet(folder, 1, replicas, 1L << 32, Stores.FOLDING);
         fleet.found(1);
         fleet.raiseLevel();
         fleet.grow(37);
@@ -57,15 +62,30 @@ class GatewayNeedsTest {
         fleet.skippedTasks.add("refill");
         fleet.wipe(ID);
         fleet.rest();
+        catalog = fleet.catalog();
         NeedMeeter meeter = NeedMeeter.ofGateway(fleet.archive::read, 1 << 20, gatewayReads);
-        Keepers nobody = Keepers.of(() -> Duties.UNKNOWN, PeerSearch.NONE);
-        gateway = (needs, client, deadlineNanos) -> meeter.meet(needs, nobody, client, deadlineNanos);
+        Duties duties = new Duties(ID, fleet.owners(), fleet.owners().replicas());
+        Keepers others = Keepers.of(() -> duties, (owners, search) -> completedFuture(aboveBases(owners.getFirst(), search)));
+        gateway = (needs, client, deadlineNanos) -> meeter.meet(needs, others, client, deadlineNanos);
         snapshot = fleet.stores.get(ID).pin(fleet.chain.getLast().hash());
     }
 
-    @Test
-    void everyAnswerIsRightAndTheReplicaReadsNothingInTheArchive() {
-        long before = fleet.bucket.reads();
+    /** Searches an owner whose disk has had no room for bases. */
+    private Findings aboveBases(String owner, Search search) {
+        Index base = search.kind().base();
+        List<SizedRun> bases = base == null ? List.of() : catalog.runs(base);
+        long folded = bases.isEmpty() ? -1 : bases.getLast().run().last();
+        ScanRange range = search.range();
+        if (range.start() <= folded) {
+            return Findings.none(search);
+        }
+        Findings found = fleet.stores.get(owner).search(search.over(range.within(folded + 1, range.top())));
+        return range.ascending() || found.entries().size() == search.limit()
+                ? found
+                : new Findings(found.entries(), Math.max(folded, found.nextHeight()));
+    }
+
+    private void checkEveryAnswer() {
         List<Block> known =
                 Stream.concat(fleet.chain.stream(), fleet.abandoned.stream()).toList();
 
@@ -75,12 +95,37 @@ class GatewayNeedsTest {
                 return true;
             });
         }
+    }
+
+    @Test
+    void aBaseThatOwnersLackIsReadInTheRoundThatAsksThemForTheNewerRuns() throws IOException {
+        growAndEvict(2);
+        checkEveryAnswer();
+
+        // One search a second finds out whether the owners have the base by now.
+        var absent = Stream.of(1, 2, 3)
+                .map(n -> Suspensions.run(gateway, () -> snapshot.transaction(new Hash(n, 2, 3, 4))))
+                .toList()
+                .getLast();
+
+        assertThat(absent.result()).isNull();
+        assertThat(absent.rounds()).hasSize(1);
+        assertThat(absent.rounds().getFirst()).singleElement().isInstanceOf(Need.AtOwners.class);
+    }
+
+    @Test
+    void everyAnswerIsRightAndTheReplicaReadsNothingInTheArchive() throws IOException {
+        growAndEvict(1);
+        long before = fleet.bucket.reads();
+
+        checkEveryAnswer();
 
         assertThat(fleet.bucket.reads() - before).isPositive().isEqualTo(gatewayReads.sum());
     }
 
     @Test
-    void anOldTransactionComesWithItsHeaderAndBytesInOneRoundAndManyBalancesInTwo() {
+    void anOldTransactionComesWithItsHeaderAndBytesInOneRoundAndManyBalancesInTwo() throws IOException {
+        growAndEvict(1);
         Hash old = fleet.chain.stream()
                 .flatMap(block -> block.transactions().stream())
                 .findFirst()
@@ -103,7 +148,8 @@ class GatewayNeedsTest {
     }
 
     @Test
-    void aQuietAccountsHistoryAsksForTheRunsAndBasesOfBothItsListsInOneRound() {
+    void aQuietAccountsHistoryAsksForTheRunsAndBasesOfBothItsListsInOneRound() throws IOException {
+        growAndEvict(1);
         ChainView chain = new ChainView(snapshot, Finality.NONE, 0, FeatureLevel.SUPPORTED);
         var route =
                 (Route.Query<?>) Router.route(HttpMethod.GET, "/v1/accounts/" + new Address(4, 5, 6) + "/transactions");
