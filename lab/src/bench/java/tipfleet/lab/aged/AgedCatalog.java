@@ -40,7 +40,7 @@ final class AgedCatalog {
     private final ComputedParts parts;
     private final ComputedBlocks blocks;
     private final MergePlanner planner;
-    private final Map<Shape, Long> sizes = new HashMap<>();
+    private final Map<Shape, SizedRun> samples = new HashMap<>();
 
     AgedCatalog(LedgerSettings settings, RunPolicy policy, ComputedParts parts, ComputedBlocks blocks) {
         this.settings = settings;
@@ -139,24 +139,23 @@ final class AgedCatalog {
                 .orElseThrow());
     }
 
+    /** Sizes come from one part. That of an empty run is exact, as in a real catalog, since replicas do not search such a run. */
     private SizedRun measured(SizedRun planned) {
         SortedRun run = planned.run();
+        if (run.format().isHashed()) {
+            return planned;
+        }
         long heights = run.last() - run.first() + 1;
-        return run.format().isHashed()
-                ? planned
-                : planned.withBytes(sizes.computeIfAbsent(
-                        new Shape(run.kind(), heights, run.format().version()), _ -> {
-                            Index source = run.kind().source();
-                            long keys = source.equals(Indexes.BLOCKS)
-                                    ? 2 * heights
-                                    : source.isHashed() ? heights * settings.meanPayments() : settings.accounts();
-                            int bits = Long.SIZE - Long.numberOfLeadingZeros(keys >> SAMPLE_BITS);
-                            RunFormat format = run.format().isFiltered() ? run.format() : RunFormat.unfiltered(0);
-                            return parts.file(new Part(
-                                                    new SortedRun(run.kind(), run.first(), run.last(), 0, bits, format),
-                                                    0))
-                                            .size()
-                                    << bits;
-                        }));
+        SizedRun sample = samples.computeIfAbsent(new Shape(run.kind(), heights, run.format().version()), _ -> {
+            Index source = run.kind().source();
+            long keys = source.equals(Indexes.BLOCKS)
+                    ? 2 * heights
+                    : source.isHashed() ? heights * settings.meanPayments() : settings.accounts();
+            int bits = Long.SIZE - Long.numberOfLeadingZeros(keys >> SAMPLE_BITS);
+            RunFormat format = run.format().isFiltered() ? run.format() : RunFormat.unfiltered(0);
+            var sampled = new SortedRun(run.kind(), run.first(), run.last(), 0, bits, format);
+            return new SizedRun(sampled, 0, parts.file(new Part(sampled, 0)).size() << bits);
+        });
+        return planned.withBytes(sample.isEmpty() ? sample.partBytes() << run.partBits() : sample.bytes());
     }
 }

@@ -109,9 +109,9 @@ public final class NeedFrames {
             int tag = in.readByte();
             needs.add(
                     switch (tag) {
-                        case AT_OWNERS -> new Need.AtOwners(readSearch(in), in.readBoolean(), readSequel(in), readAhead(field(in)));
-                        case IN_RUN ->
-readInRun(in);
+                        case AT_OWNERS ->
+                            new Need.AtOwners(readSearch(in), in.readBoolean(), readSequel(in), readAhead(field(in)));
+                        case IN_RUN -> readInRun(in);
                         case BLOCK_RANGE -> readRange(in);
                         case BUNDLE -> new Need.Bundle(in.readLong());
                         default -> throw new IllegalArgumentException("a need has the tag " + tag);

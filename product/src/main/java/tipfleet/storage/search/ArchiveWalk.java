@@ -57,7 +57,13 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
     private final QueryReads reads;
 
     /** @param askedAhead a base's need that went with the owners' search. Its limit is that of before their findings */
-    ArchiveWalk(Search search, Catalog catalog, Need.@Nullable Sequel sequel, Need.@Nullable InRun askedAhead, Places places, QueryReads reads) {
+    ArchiveWalk(
+            Search search,
+            Catalog catalog,
+            Need.@Nullable Sequel sequel,
+            Need.@Nullable InRun askedAhead,
+            Places places,
+            QueryReads reads) {
         super(search, new ArrayList<>());
         this.search = search;
         this.catalog = catalog;
@@ -83,7 +89,8 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
 
     /** What a falling search will ask of a base below its start. Null if this disk has the part, or only this replica may read it. */
     Need.@Nullable InRun needBelow(SortedRun base) {
-        return places.local().has(base.partOf(search.key().point())) || places.archived().needsVouching(base)
+        return places.local().has(base.partOf(search.key().point()))
+                        || places.archived().needsVouching(base)
                 ? null
                 : needOfHead(base, search.over(search.range().from(base.last())));
     }

@@ -28,7 +28,11 @@ public sealed interface Need {
      * @param ahead what the query will want next unless the owners fill the search's limit. The source may then meet both, with {@link
      *     Supply.WithHead}
      */
-    record AtOwners(Search search, boolean inBase, @Nullable Sequel sequel, @Nullable InRun ahead) implements Need {}
+    record AtOwners(
+            Search search,
+            boolean inBase,
+            @Nullable Sequel sequel,
+            @Nullable InRun ahead) implements Need {}
 
     /**
      * A search of the key's part of one run in the archive. It is met with {@link Supply.Entries} that are complete, or with {@link

@@ -30,7 +30,12 @@ final class OwnerChoice {
      * @param headOf gives the need of a base that is left to the archive, or null
      */
     @Nullable
-    Question questionFor(Search rest, Catalog catalog, Duties duties, Need.@Nullable Sequel sequel, Function<SortedRun, Need.@Nullable InRun> headOf) {
+    Question questionFor(
+            Search rest,
+            Catalog catalog,
+            Duties duties,
+            Need.@Nullable Sequel sequel,
+            Function<SortedRun, Need.@Nullable InRun> headOf) {
         SortedRun base = baseAhead(rest, catalog);
         Index kept = base != null && base.covers(rest.range().start()) ? base.kind() : rest.kind();
         // Other owners are unlikely to have what the first has found no room for.

@@ -22,18 +22,18 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Router;
 import tipfleet.serving.query.ChainView;
 import tipfleet.storage.duty.Duties;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.needs.Keepers;
 import tipfleet.storage.needs.NeedMeeter;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.ScanRange;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.search.Findings;
 import tipfleet.storage.search.Need;
 import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
-import tipfleet.storage.search.Findings;
-import tipfleet.storage.run.Search;
-import tipfleet.storage.run.SizedRun;
-import tipfleet.storage.run.Catalog;
-import tipfleet.storage.index.Index;
-import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.Suspensions;
 
 /** A replica with no history on its disk, whose queries are suspended while a gateway meets their needs in the archive. */
@@ -65,7 +65,8 @@ class GatewayNeedsTest {
         catalog = fleet.catalog();
         NeedMeeter meeter = NeedMeeter.ofGateway(fleet.archive::read, 1 << 20, gatewayReads);
         Duties duties = new Duties(ID, fleet.owners(), fleet.owners().replicas());
-        Keepers others = Keepers.of(() -> duties, (owners, search) -> completedFuture(aboveBases(owners.getFirst(), search)));
+        Keepers others =
+                Keepers.of(() -> duties, (owners, search) -> completedFuture(aboveBases(owners.getFirst(), search)));
         gateway = (needs, client, deadlineNanos) -> meeter.meet(needs, others, client, deadlineNanos);
         snapshot = fleet.stores.get(ID).pin(fleet.chain.getLast().hash());
     }

@@ -1,0 +1,75 @@
+# Rounds of needs, and a full replica's windows
+
+**Outcome:** a history no longer asks owners for empty runs or for bases that they mostly lack, and a call away from its owner takes one round in place of two.
+In a true overload of real processes, 0.92 to 0.99 of the answers now come within 300 ms, where 0.25 to 0.35 did. The changes to rounds are counted in tests only, and have not been timed.
+
+## Where the rounds came from
+
+These are the replicas' own counts in [the runs on real hosts](where-the-time-goes.md), for each call of that route. The fleet of 15 had disks too small for the unfolded runs.
+
+| | 400 replicas, peak | 400, after a seal | 45, peak | 45, after a seal | 15, at 2,250 requests/s each |
+| --- | --- | --- | --- | --- | --- |
+| History: rounds | 0.91 | 1.70 | 0.89 | 1.12 | 1.63 |
+| Its base, in the archive | 0.41 | 0.58 | 0.64 | 0.62 | 0.65 |
+| Its owners | **0.48** | 0.67 | **0.23** | 0.21 | 0.25 |
+| Owners of `EVENTS` | 0 | **0.62** | 0 | **0.55** | **0.95** |
+| The base of `EVENTS` | 0 | 0 | 0 | 0 | **0.35** |
+| Transaction: rounds | 0.38 | 0.59 | 0.36 | 0.34 | 0.52 |
+| Its base | 0.35 | 0.42 | 0.33 | 0.32 | 0.35 |
+| Its owners | 0.03 | **0.15** | 0.02 | 0.01 | **0.14** |
+
+The second column is also an overload. A trip over a link took 6 ms in calm and 20 ms in the loss, so trips weigh as much as reads.
+
+| Cause | Change |
+| --- | --- |
+| Spare room on the disks holds a part of the base of histories. One hit at any owner brought 16 more searches, of up to three owners in turn, mostly in other cells | A miss at a base counts as three hits, so owners are asked only while they have about three parts in four. With half, under 5% of searches ask. The archive gets the hits that this gives up: at 400 replicas at most a sixth more reads, by calculation |
+| An account's key in `EVENTS` is a hash, so it has other owners than the account. A new segment's run has 32 parts, though on this ledger it is empty. A page asked for it twice, since the second search has another range | A run whose size in the catalog is that of empty parts is not searched |
+| A full disk evicts the oldest run of a tier first, which was the empty base of `EVENTS` | A base of lists in one part ranks with the balances |
+| A call away from its owner asked the owners, came back, and then asked for the base | The base's need rides with the owners'. The gateway starts both, and drops the read if the owners settle the search |
+
+We had guessed that the needs of `EVENTS` came with merges. They come with a seal, and end with the merge, whose run has one part.
+
+## What is left of the tail
+
+| Query | Trips to replicas | Reads in turn |
+| --- | --- | --- |
+| An absent transaction | 2 | 1 |
+| An old transaction, 6% of the mix | 3, with its header's owner | 2 |
+| A quiet account's first page | 2 | 1, or 2 while the gateway lacks the part's directory |
+| Its third page | 3 or 4 | 3 to 5 |
+
+- **The old transaction sets the p99.** Only a table of all headers at the gateway would save its middle trip. That is 1 GB a year for the blocks' names alone, so it was not built.
+- The base of histories has 65,536 directories. At 300 such needs a second, a gateway has nine in ten after about eight minutes, so short runs mostly pay the second read.
+- Reading the base of hashes beside the first pass would triple those reads, since two look-ups in three are recent.
+- Equal reads under way are still not shared. A repeated call goes to another gateway, and the keys that reach the archive are the quiet ones. We did not count them.
+- **A ledger with logs still pays for `EVENTS`** in every page: up to two rounds at other owners, and then its base, whose heads have only 8 entries. The cure is an index of derived parties under the account's own address.
+  It would be at the page's owner, and far smaller. It needs a new format and a backfill.
+
+## A full replica's windows
+
+The rig of [the hub](one-hub.md#a-true-overload-with-real-processes) had two replicas with 0.15 of a core, packets of 125 µs and four gateways. Two calls in five read an archive 25 ms away. Clients offered 4,500 requests/s, and about 13,000 attempts.
+
+Each link's frame took 130 to 180 ms, of which the replica held it for 6. So windows held three times their 50 ms. A replica measured its speed only while it had read a call and not yet settled it,
+and most of a small host's time goes elsewhere: to packets, and to running calls again. The frames waited unread, which was also the silence of 150 ms that gateways saw.
+
+| Five seconds each, in turns on one fleet | Answers a second | Share within 300 ms | Timely and still needed, a second | Gateways' retries a second |
+| --- | --- | --- | --- | --- |
+| Before | 3,760; 3,990; 4,010 | 0.30; 0.35; 0.25 | 1,070; 1,330; 950 | 1,015; 735; 879 |
+| All time counts while a gateway says that calls wait for room | 3,340; 3,700; 3,140 | 0.96; 0.99; 0.92 | 3,190; 3,660; 2,840 | 36; 0; 58 |
+| **All time counts while the host is full,** on a later fleet | 3,290; 2,910; 2,680 | 0.96; 0.97; 0.94 | 3,150; 2,810; 2,520 | 28; 18; 39 |
+
+Smaller frames cost at least a tenth of the answers, and the last fleet also met a busier machine. Against the first row's 3,900 answers, its timely ones are 0.64 to 0.80 of capacity.
+No reply took over 1.2 s, and the fleet was calm 8 s after the surge. In the first 4 s of a surge the share was 0.77, since a host counts as full only after 2 s.
+
+The second row needed a flag in the link's format, and missed a cold replica whose overflow goes to others and so never waits. The simulation showed that, once it hid half of a call's time from the replica.
+Windows of 20 ms without either rule gave only 0.55.
+
+**Our wrong guess** was that calls whose needs are met had to go before new ones. They did already, within a frame, and the frames were the queue.
+
+The simulation still lets a replica show that it is alive while a frame waits unread. Without that, 1.7% of calls left their cell in a surge, and with 90 gateways for a cell only 0.05 of capacity was timely.
+The truth lies between, since a real loop reads its sockets every 3 ms unless the host's tunnel holds the packets. Real hosts should say which.
+
+## What was not merged
+
+`OwnRounds` and `ReadSchedule` both refuse new calls, for different causes. The first guards a busy core, also against searches at peers, and the second a full store.
+A read that is slow because its own host is busy says nothing of the store, so one limit would have to tell the two apart again.
