@@ -146,16 +146,18 @@ final class AgedCatalog {
             return planned;
         }
         long heights = run.last() - run.first() + 1;
-        SizedRun sample = samples.computeIfAbsent(new Shape(run.kind(), heights, run.format().version()), _ -> {
-            Index source = run.kind().source();
-            long keys = source.equals(Indexes.BLOCKS)
-                    ? 2 * heights
-                    : source.isHashed() ? heights * settings.meanPayments() : settings.accounts();
-            int bits = Long.SIZE - Long.numberOfLeadingZeros(keys >> SAMPLE_BITS);
-            RunFormat format = run.format().isFiltered() ? run.format() : RunFormat.unfiltered(0);
-            var sampled = new SortedRun(run.kind(), run.first(), run.last(), 0, bits, format);
-            return new SizedRun(sampled, 0, parts.file(new Part(sampled, 0)).size() << bits);
-        });
+        SizedRun sample = samples.computeIfAbsent(
+                new Shape(run.kind(), heights, run.format().version()), _ -> {
+                    Index source = run.kind().source();
+                    long keys = source.equals(Indexes.BLOCKS)
+                            ? 2 * heights
+                            : source.isHashed() ? heights * settings.meanPayments() : settings.accounts();
+                    int bits = Long.SIZE - Long.numberOfLeadingZeros(keys >> SAMPLE_BITS);
+                    RunFormat format = run.format().isFiltered() ? run.format() : RunFormat.unfiltered(0);
+                    var sampled = new SortedRun(run.kind(), run.first(), run.last(), 0, bits, format);
+                    return new SizedRun(
+                            sampled, 0, parts.file(new Part(sampled, 0)).size() << bits);
+                });
         return planned.withBytes(sample.isEmpty() ? sample.partBytes() << run.partBits() : sample.bytes());
     }
 }
