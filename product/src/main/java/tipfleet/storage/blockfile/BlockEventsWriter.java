@@ -1,12 +1,11 @@
 package tipfleet.storage.blockfile;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
@@ -17,28 +16,16 @@ import tipfleet.storage.ethereum.Topics;
 
 /** Makes the {@link BlockEvents} of one block from its transactions. One thread owns it. */
 public final class BlockEventsWriter {
-    /** An account's number among the terms, and a token's among the contracts. */
-    private record Holding(int account, int asset) implements Comparable<Holding> {
-        @Override
-        public int hashCode() {
-            return (int) Murmur.fold(account, (long) asset << Integer.SIZE);
-        }
-
-        @Override
-        public int compareTo(Holding other) {
-            return account != other.account
-                    ? Integer.compare(account, other.account)
-                    : Integer.compare(asset, other.asset);
-        }
-    }
-
     private final BlockHeader header;
     private final boolean hasMembers;
     private final TermTableWriter addresses = new TermTableWriter(Address.BYTES);
     private final TermTableWriter words = new TermTableWriter(Hash.BYTES);
     private final TermTableWriter derived = new TermTableWriter(Address.BYTES);
-    private final Map<Address, Integer> contracts = new LinkedHashMap<>();
-    private final Set<Holding> holdings = new HashSet<>();
+    private final TermNumbers contracts = new TermNumbers();
+
+    /** Each is an account's number among the terms and a token's among the contracts, mixed reversibly so that they spread. */
+    private LongObjectMap<Boolean> holdings = new LongObjectHashMap<>();
+
     private final LogSummary logs;
 
     /** @param hasMembers whether the block has an {@code ethereum} member, without which those of its transactions do not count */
@@ -68,7 +55,7 @@ public final class BlockEventsWriter {
 
     /** The result for a block whose file has none. It is all on the heap. */
     public BlockEvents inMemory() throws IOException {
-        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(sizeBound()));
+        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(complete()));
         write(new FrameWriter(out, header.hash()), out);
         ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(out.array(), out.position()));
         var frames = new FrameReader((position, into) -> bytes.get((int) position, into), header.hash(), bytes.limit());
@@ -79,19 +66,22 @@ public final class BlockEventsWriter {
         return logs;
     }
 
-    long sizeBound() {
+    /** Returns the most that {@link #write} will take. Nothing may be added afterwards. */
+    long complete() {
+        holdings = new LongObjectHashMap<>();
         return (long) contracts.size() * Address.BYTES
                 + FrameReader.OVERHEAD
-                + addresses.sizeBound()
-                + words.sizeBound()
-                + derived.sizeBound()
+                + addresses.complete()
+                + words.complete()
+                + derived.complete()
                 + BlockEvents.FOOTER_BYTES;
     }
 
     /** Nothing may follow this in the file. */
     void write(FrameWriter frames, ByteBuffer out) {
         frames.begin();
-        contracts.keySet().forEach(contract -> contract.write(out));
+        contracts.forEach(
+                contract -> Objects.requireNonNull(Topics.address(contract)).write(out));
         int[] positions = {
             frames.end(), addresses.write(frames, out), words.write(frames, out), derived.write(frames, out)
         };
@@ -103,11 +93,13 @@ public final class BlockEventsWriter {
     private void file(Hash term, TermRole role, @Nullable Address contract, int index) {
         TermTableWriter table =
                 role == TermRole.DERIVED_PARTY ? derived : Topics.address(term) == null ? words : addresses;
-        int asset = contract == null ? 0 : contracts.computeIfAbsent(contract, _ -> contracts.size() + 1);
+        int asset = contract == null ? 0 : 1 + contracts.numberOf(Topics.of(contract));
         int account = table.add(term, TermTable.head(role, asset), index);
         if (role.isOfLog()) {
             logs.addTerm(term, role);
-        } else if (contract != null && holdings.add(new Holding(account, asset))) {
+        } else if (contract != null
+                && holdings.put(Murmur.fold(header.hash().w3(), (long) account << Integer.SIZE | asset), Boolean.TRUE)
+                        == null) {
             table.add(term, TermTable.head(TermRole.HOLDER, asset), holdings.size());
         }
     }

@@ -26,7 +26,7 @@ final class Format3Encoder extends Format2Encoder {
     @Override
     Layout writeIndexes(Block block, int ethereum) {
         Layout layout = super.writeIndexes(block, ethereum);
-        reserve(events(block).sizeBound());
+        reserve(events(block).complete());
         events(block).write(frames, out);
         return layout;
     }

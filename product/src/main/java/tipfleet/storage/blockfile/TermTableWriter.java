@@ -1,29 +1,28 @@
 package tipfleet.storage.blockfile;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.ethereum.Topics;
 
 /** Collects the entries of one {@link TermTable}, and writes it. One thread owns it. */
 final class TermTableWriter {
-    /** An entry's head, and with it that of its group, the group's size and the gap, each at its longest. */
+    /** The head of an entry's group, the group's size and the gap, each at its longest. */
     private static final int MOST_ENTRY_BYTES = 15;
 
-    /** Beside its key, a term has a value's length, a share of the filter, and perhaps a pointer and a frame. */
-    private static final int MOST_TERM_BYTES = 1 + 2 + 5 + FrameReader.OVERHEAD;
+    private static final int USUAL_ENTRY_BYTES = 6;
+
+    /** Beside its key and value, a term has a length and a share of the filter. */
+    private static final int MOST_TERM_BYTES = 1 + 2;
 
     /** A shorter value stays in the table's page. */
     private static final int LONGEST_INLINE_BYTES = 255;
 
     private final int keyBytes;
-    private final Map<Hash, Integer> numbers = new HashMap<>();
-    private final List<Hash> terms = new ArrayList<>();
+    private final TermNumbers terms = new TermNumbers();
 
     /** For each entry, its term's number. */
     private int[] owners = new int[0];
@@ -33,6 +32,12 @@ final class TermTableWriter {
 
     private int count;
 
+    /** Once it is complete: the terms' numbers in order, their values in that order, and where each number's value ends. */
+    private int[] order = new int[0];
+
+    private ByteBuffer values = ByteBuffer.allocate(0);
+    private int[] ends = new int[0];
+
     /** Only the last so many bytes of a term may be other than zero. */
     TermTableWriter(int keyBytes) {
         this.keyBytes = keyBytes;
@@ -40,14 +45,9 @@ final class TermTableWriter {
 
     /** Returns the term's number, which counts the terms that were added before it. */
     int add(Hash term, int head, int index) {
-        Integer number = numbers.get(term);
-        if (number == null) {
-            number = terms.size();
-            numbers.put(term, number);
-            terms.add(term);
-        }
+        int number = terms.numberOf(term);
         if (count == entries.length) {
-            entries = Arrays.copyOf(entries, 2 * count + 16);
+            entries = Arrays.copyOf(entries, count + count / 2 + 16);
             owners = Arrays.copyOf(owners, entries.length);
         }
         owners[count] = number;
@@ -55,42 +55,57 @@ final class TermTableWriter {
         return number;
     }
 
-    /** Page frames and the directory add under a sixteenth. */
-    long sizeBound() {
-        return ((long) terms.size() * (keyBytes + MOST_TERM_BYTES) + (long) count * MOST_ENTRY_BYTES) * 17 / 16 + 128;
+    /** Encodes the values, and returns the most that {@link #write} will take. Nothing may be added afterwards. */
+    long complete() {
+        order = (keyBytes == Hash.BYTES
+                        ? KeyOrder.ofHashes(terms, term -> term)
+                        : KeyOrder.ofAddresses(terms, term -> Objects.requireNonNull(Topics.address(term))))
+                .indexes();
+        ends = new int[order.length];
+        long[] grouped = groupByTerm();
+        owners = new int[0];
+        entries = new long[0];
+        values = ByteBuffer.allocate(count * USUAL_ENTRY_BYTES);
+        for (int i = 0, from = 0; i < order.length; i++) {
+            int to = ends[order[i]];
+            int most = (to - from) * MOST_ENTRY_BYTES;
+            if (values.remaining() < most) {
+                values = ByteBuffer.allocate(values.position() + Math.max(most, values.capacity() / 2))
+                        .put(values.flip());
+            }
+            putValue(values, grouped, from, to);
+            ends[order[i]] = values.position();
+            from = to;
+        }
+        // The directory and the frames of pages and of long values add under a sixteenth.
+        return ((long) order.length * (keyBytes + MOST_TERM_BYTES) + values.position()) * 17 / 16 + 128;
     }
 
     /** Writes the long values and then the table, and returns the position of its directory. */
     int write(FrameWriter frames, ByteBuffer out) {
-        KeyOrder sorted = keyBytes == Hash.BYTES
-                ? KeyOrder.ofHashes(terms, term -> term)
-                : KeyOrder.ofAddresses(terms, term -> Objects.requireNonNull(Topics.address(term)));
-        int[] order = sorted.indexes();
-        int[] ends = new int[terms.size()];
-        long[] grouped = groupByTerm(order, ends);
-        ByteBuffer values = ByteBuffer.allocate(count * MOST_ENTRY_BYTES);
-        for (int i = 0, from = 0; i < order.length; i++) {
-            int to = ends[order[i]];
-            int start = values.position();
-            putValue(values, grouped, from, to);
-            if (values.position() - start > LONGEST_INLINE_BYTES) {
-                frames.begin().put(values.slice(start, values.position() - start));
-                values.position(start).put(TermTable.ELSEWHERE).putInt(frames.end());
+        Queue<Integer> longValues = new ArrayDeque<>();
+        for (int i = 0, from = 0; i < order.length; from = ends[order[i++]]) {
+            if (ends[order[i]] - from > LONGEST_INLINE_BYTES) {
+                frames.begin().put(values.array(), from, ends[order[i]] - from);
+                longValues.add(frames.end());
             }
-            ends[order[i]] = values.position();
-            from = to;
         }
         TableWriter table = new TableWriter(frames, out, keyBytes, order.length);
         for (int i = 0, from = 0; i < order.length; from = ends[order[i++]]) {
             Key key = TermTable.key(terms.get(order[i]), keyBytes);
             int length = ends[order[i]] - from;
-            key.write(table.entry(key.fingerprint())).put((byte) length).put(values.array(), from, length);
+            key.write(table.entry(key.fingerprint()));
+            if (length > LONGEST_INLINE_BYTES) {
+                out.put((byte) (1 + Integer.BYTES)).put(TermTable.ELSEWHERE).putInt(longValues.remove());
+            } else {
+                out.put((byte) length).put(values.array(), from, length);
+            }
         }
         return table.finish();
     }
 
-    /** The entries by their terms in that order. It notes where each term's end. */
-    private long[] groupByTerm(int[] order, int[] ends) {
+    /** The entries by their terms in order. It notes where each term's end. */
+    private long[] groupByTerm() {
         for (int i = 0; i < count; i++) {
             ends[owners[i]]++;
         }

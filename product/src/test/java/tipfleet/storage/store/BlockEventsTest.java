@@ -18,12 +18,14 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.blockfile.BlockEvents;
+import tipfleet.storage.blockfile.BlockEventsWriter;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.EventKey;
@@ -89,6 +91,36 @@ class BlockEventsTest {
                         .info()
                         .digest())
                 .hasToString("0x491d5d0fcf961d57166042e3edbd00907870d97d4e3858fc40dba33155ef088f");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40, 60, 300})
+    void termsThatAreEachInSoManyTransactionsFitTheRoomThatIsSetAsideForThem(int each) throws IOException {
+        Block block = new TokenLedger().next(1);
+        BlockEventsWriter writer =
+                new BlockEventsWriter(new BlockHeader(5, block.hash(), block.parent(), 0, 30_000), true);
+        for (int i = 0; i < 30_000; i++) {
+            String log = "{'logs':[{'address':'%s','topics':['%s']}]}"
+                    .formatted(new Address(i % each, 0, 0), new Hash(i / each + 1, 0, 0, 0));
+            writer.add(
+                    i,
+                    new Transaction(
+                            block.hash(),
+                            new Address(1, 1, 1),
+                            null,
+                            Amount.ZERO,
+                            Amount.ZERO,
+                            0,
+                            false,
+                            Bytes.EMPTY,
+                            RpcFixture.bytes(log),
+                            List.of()));
+        }
+
+        assertThat(writer.inMemory()
+                        .transactions(List.of(EventKey.logs(null, 0, new Hash(7, 0, 0, 0))))
+                        .cardinality())
+                .isEqualTo(each);
     }
 
     @Test
