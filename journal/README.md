@@ -147,6 +147,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [One page from one block](one-page-from-one-block.md) | `at=` reads the tip's snapshot up to a height, so any replica can answer for the 16 newest blocks, whatever it has sealed. |
 | [Every route, in every way of asking](every-route.md) | Equal subscriptions share their turns, so a port takes as many WebSockets as connections. |
 | [Indexes for an explorer](explorer-indexes.md) | One entry for each key and block names the transactions that have a log or transfer, so a search costs about what its results do. |
+| [A block's own index of its logs](block-events.md) | The feed parses logs once and stores an exact index of their addresses and topics, so a busy block is searched as cheaply as a quiet one. |
 | [Refusing while the ledger is lost](lost-ledger-refusal.md) | The server that a client asks refuses, on a publisher's word. Replicas go on answering gateways. |
 | [Naming blocks on WebSockets](naming-blocks-on-websockets.md) | A pong names the tip on every socket, and a member does for clients that ask. |
 
