@@ -32,7 +32,7 @@ final class HubBackend implements Backend {
 
     @Override
     public void answer(Call call, Recipient recipient) {
-        toHub.execute(() -> forwarder.answer(call, new Return(recipient)));
+        toHub.execute(new Asked(call, recipient));
     }
 
     @Override
@@ -60,12 +60,19 @@ final class HubBackend implements Backend {
         return serveLost;
     }
 
-    /** Takes an outcome on the hub's thread. */
-    private final class Return implements Recipient {
+    /** A call on its way to the hub, where it takes the outcome. It and {@link Answered} are classes because a gateway's JVM makes lambdas slowly. */
+    private final class Asked implements Runnable, Recipient {
+        private final Call call;
         private final Recipient client;
 
-        Return(Recipient client) {
+        Asked(Call call, Recipient client) {
+            this.call = call;
             this.client = client;
+        }
+
+        @Override
+        public void run() {
+            forwarder.answer(call, this);
         }
 
         @Override
@@ -75,16 +82,20 @@ final class HubBackend implements Backend {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            long proved = forwarder.proofs.generation();
-            fromHub.execute(() -> {
-                generation = proved;
-                client.answered(tip, answer);
-            });
+            fromHub.execute(new Answered(HubBackend.this, client, forwarder.proofs.generation(), tip, answer));
         }
 
         @Override
         public void refused(Refused refused) {
             fromHub.execute(() -> client.refused(refused));
+        }
+    }
+
+    private record Answered(HubBackend backend, Recipient client, long generation, @Nullable TipName tip, Answer answer) implements Runnable {
+        @Override
+        public void run() {
+            backend.generation = generation;
+            client.answered(tip, answer);
         }
     }
 }
