@@ -148,7 +148,7 @@ public final class Balancer {
         @Override
         protected void unanswered(Failure reason, long nowMicros) {
             target.probing = false;
-            eject(target);
+            ejectIfSilentSince(target, sentMicros);
         }
 
         @Override

@@ -12,11 +12,13 @@ import tipfleet.runtime.net.Transport;
 
 /** A kept-alive connection to a replica, which carries one exchange at a time. */
 final class PooledConnection extends ByteToMessageDecoder {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
     private final Target target;
     private final Owner owner;
     private final Channel channel;
     private @Nullable Exchange current;
-    private long answeredMicros;
+    private long answeredMicros = NEVER;
 
     /** Begins to connect. Call {@link #send} before returning to the loop. */
     PooledConnection(Target target, Owner owner) {
@@ -44,7 +46,7 @@ final class PooledConnection extends ByteToMessageDecoder {
 
     /** Whether the last response has yet to be acknowledged, which a request does at no cost. */
     boolean isWarm(long nowMicros) {
-        return (nowMicros - answeredMicros) * 1000 < Transport.ACK_PATIENCE_NANOS;
+        return nowMicros - answeredMicros < Transport.ACK_PATIENCE_NANOS / 1000;
     }
 
     /** Gives up on the exchange, if it is this connection's. Its response may yet come, so the connection goes too. */
@@ -117,8 +119,9 @@ final class PooledConnection extends ByteToMessageDecoder {
     }
 
     private void fail(Exchange exchange, Exchange.Failure reason, long nowMicros) {
-        // A server that is only slow has sound connections, and new ones would add to its load.
-        if (reason == Exchange.Failure.CONNECTION_FAILED || target.heardMicros < exchange.sentMicros) {
+        // A server that is only slow to answer or to accept has sound connections, and new ones would add to its load.
+        boolean broke = reason == Exchange.Failure.CONNECTION_FAILED && answeredMicros != NEVER;
+        if (broke || target.heardMicros < exchange.sentMicros) {
             target.closeIdle();
         }
         exchange.end(reason, nowMicros);

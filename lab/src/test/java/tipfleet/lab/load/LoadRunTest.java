@@ -127,6 +127,20 @@ class LoadRunTest {
     }
 
     @Test
+    void retriesAtServersThatAreStillInUseEndWithTheBudget() throws Exception {
+        var patience = new ClientDeadlines(Duration.ofSeconds(1), Duration.ofSeconds(1), Duration.ofSeconds(1), false);
+        var workload = Workload.standard(2000, Duration.ofSeconds(1), Duration.ZERO);
+
+        LoadReport report = run(new LoadSettings(urls, workload, 1, 1, patience, null, null), () -> {
+            first.mood = Mood.OVERLOADED;
+            second.mood = Mood.OVERLOADED;
+        });
+
+        assertThat(report.whole().count(Count.RETRIES)).isLessThanOrEqualTo(510);
+        assertThat(report.whole().count(Count.FAILED)).isGreaterThan(1500);
+    }
+
+    @Test
     void refusalsOfOldHistoryTakeNoReplicaOutOfTheRotation() throws Exception {
         // Slowness takes a replica out too, and the rotation starts empty. Neither is what this measures.
         var neverHedging = new ClientDeadlines(Duration.ofSeconds(3), Duration.ofSeconds(3), Duration.ofSeconds(3));

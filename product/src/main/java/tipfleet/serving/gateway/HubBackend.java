@@ -91,7 +91,12 @@ final class HubBackend implements Backend {
         }
     }
 
-    private record Answered(HubBackend backend, Recipient client, long generation, @Nullable TipName tip, Answer answer) implements Runnable {
+    private record Answered(
+            HubBackend backend,
+            Recipient client,
+            long generation,
+            @Nullable TipName tip,
+            Answer answer) implements Runnable {
         @Override
         public void run() {
             backend.generation = generation;

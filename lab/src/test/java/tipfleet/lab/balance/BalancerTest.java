@@ -1,0 +1,116 @@
+package tipfleet.lab.balance;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tipfleet.runtime.net.Transport;
+
+/** The server answers with the name of the connection, but never to a health check or to {@code /hang}. */
+@Timeout(60)
+class BalancerTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final EventLoopGroup loops = Transport.eventLoops("balancer", 1);
+    private final EventLoop loop = loops.next();
+    private final AtomicLong micros = new AtomicLong();
+    private final Channel listener = Transport.bind(
+            loops,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            channel -> channel.pipeline().addLast(new Server()));
+    private final Balancer balancer = new Balancer(
+            new Owner(loop, micros::get, _ -> {}),
+            List.of(ReplicaAddress.resolve(
+                    URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort()))),
+            1,
+            100,
+            TIMEOUT,
+            TIMEOUT,
+            new SplittableRandom(1));
+
+    @AfterEach
+    void stop() {
+        Transport.stop(loops);
+    }
+
+    @Test
+    void warmConnectionsTakeTurnsAndColdOnesAreLeftAlone() {
+        Set<String> opened = openThree();
+
+        assertThat(usedByThreeInARow()).hasSize(3).isEqualTo(opened);
+        micros.addAndGet(1_000_000);
+        assertThat(usedByThreeInARow()).hasSize(1).isSubsetOf(opened);
+    }
+
+    @Test
+    void timeoutAtAServerThatAnswersOthersClosesNoOtherConnection() {
+        CompletableFuture<String> hung = onLoop("/hang");
+        Set<String> opened = openThree();
+
+        loop.execute(() -> balancer.sweep(micros.addAndGet(TIMEOUT.toNanos() / 1000)));
+
+        assertThat(hung.join()).isEqualTo("TIMED_OUT");
+        assertThat(usedByThreeInARow()).isSubsetOf(opened);
+    }
+
+    private Set<String> openThree() {
+        return loop.submit(() -> List.of(send("/"), send("/"), send("/"))).syncUninterruptibly().getNow().stream()
+                .map(CompletableFuture::join)
+                .collect(Collectors.toSet());
+    }
+
+    private Set<String> usedByThreeInARow() {
+        return Stream.generate(() -> onLoop("/").join()).limit(3).collect(Collectors.toSet());
+    }
+
+    private CompletableFuture<String> onLoop(String path) {
+        return loop.submit(() -> send(path)).syncUninterruptibly().getNow();
+    }
+
+    private CompletableFuture<String> send(String path) {
+        var outcome = new CompletableFuture<String>();
+        balancer.send(new Exchange(balancer.targets().getFirst(), path, micros.get()) {
+            @Override
+            protected void responded(Response response, long nowMicros) {
+                outcome.complete(response.body().toString(US_ASCII));
+            }
+
+            @Override
+            protected void unanswered(Failure reason, long nowMicros) {
+                outcome.complete(reason.name());
+            }
+        });
+        return outcome;
+    }
+
+    private static final class Server extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+            if (request.toString(US_ASCII).startsWith("GET / ")) {
+                String name = context.channel().remoteAddress().toString();
+                context.writeAndFlush(Unpooled.copiedBuffer(
+                        "HTTP/1.1 200 OK\r\nContent-Length: " + name.length() + "\r\n\r\n" + name, US_ASCII));
+            }
+        }
+    }
+}
