@@ -1,0 +1,77 @@
+# A zone's return
+
+## The problem
+
+400 one-core replicas at 240,000 requests/s [carried the loss of a zone, and collapsed 20 s after it returned](where-the-time-goes.md#at-120000-and-240000-requestss).
+We had that run's counters for each period, the clients' records for each second, and the logs of the run before it on the same fleet.
+
+## What happened
+
+The zone was paused from second 55 to 94.
+
+| Seconds | p99, ms | Cause | How we know |
+| --- | --- | --- | --- |
+| 60 to 93 | 150 to 230 | | |
+| 94 to 108 | 190 to 420 | Each returning replica fetched its 20 missed blocks by itself: from survivors and from each other. The archive, which it asks first, had probably counted as slow under 532 downloads at once | Other zones sent it 39 GB, and nearly all of its blocks came through the relay |
+| 109 to 113 | 350 to 580 | Block 256 completed a segment, and all replicas began to cut it | The tip's time |
+| About 114 | 1,200, then failures | All 400 took up the catalog of the segment before, which had been complete since second 45. Each read abandoned blocks back, the returning ones downloaded 24 GB of runs, and every page of history began to search an empty run of `EVENTS` at an owner | Those searches went from none to one a page. Counting back from their total gives the second, within about three. The archive's hosts went from 34 to 103 MB/s |
+| 118 | | A fork, after the collapse | |
+
+The clients' second attempts kept it down. The returning replicas answered one call a second in all that time, so the survivors never got relief. Three faults kept them out:
+
+1. **They throttled each other.** A replica that had once served sent old blocks only in its idle time, and at least 2.6 MB/s. One that catches up has no idle time. Five fellows make 13 MB/s, and we measured 13.6.
+2. **They chased the ledger.** A replica fetched unsettled blocks only while it lacked no settled one, and dropped those downloads when the next tip settled another. The logs show "caught up: 1 settled blocks" again and again.
+3. **The first to serve forwarded for the whole zone.** Only serving replicas had places in the trees, so one replica got 132 children, and ten got 53 each. They were late and benched, and the next took over.
+   In the run before, that went on for 30 s, and the tip waited up to 1.8 s for them.
+
+## Wrong guesses
+
+- The fork, and cells that were dealt again. Neither had a part.
+- That calls had left their owners because of the return. The needs of blocks tripled in the same way in an overload with no fault.
+- That a gateway's thread for the archive was full, at 86%. That figure is the sum of four threads.
+- That a local fleet with only the quick compiler would show catching up. Its cores were full, and 20 s passed with no replica serving, before and after the change.
+
+## What changed
+
+| Change | Measured alone |
+| --- | --- |
+| While under two thirds of a zone serve, all of it forwards, until nine tenths serve | In the plan, at most 6 children for each replica in place of 132, and no change of parents meanwhile |
+| Replicas that return together ask each other for old blocks. Each asks a survivor only after a random wait, and none asks the archive first | With real relays on loopback, 1 to 3 of 133 asked a survivor for a block, and 1 of 15 |
+| A replica that is catching up sends at full speed | Not alone |
+| It fetches unsettled blocks together with the settled ones | Not alone |
+| When a quarter of a serving fleet returns, each downloads its shards at 10 MB/s, and what it needs to serve at 20 | Not measured. They took half of their idle time, which for 133 empty disks would be about 6 GB/s |
+| A replica says when it lacks half of its shards, and gateways then prefer the other owners | Not measured. The survivors keep the calls that they carried, and the new zone takes what they are slow with |
+
+The read-backs and the empty search were removed by other work.
+
+On one machine, 14 replicas shared four cores, with 6 MB blocks and no queries, and one of two zones was paused. That is too small and too short of processor time to show much. Each row is one run.
+
+| Pause | 0.8.0: until all serve; bytes between zones | Now |
+| --- | --- | --- |
+| 26 s | 2.7 s; 517 MB | 2.7 s; 482 MB |
+| 44 s | 8.7 s; 767 MB | 7.8 s; 523 MB |
+
+## Options that we left
+
+| Option | Why not |
+| --- | --- |
+| One replica in 16 fetches each block, and the rest wait for a fixed time | Built first. In a zone of 15, a third of the blocks would have no fetcher, and then all would ask at once. Random waits that are seldom short need no count of the zone |
+| Trees of their own for the replicas that do not serve | Each would change all its parents just when it begins to serve, and must be on time |
+| Gateways stay unready until their zone serves | Gateways' hosts were the fuller ones, and a survivor's packets on links did not rise when they came back |
+| Downloads that slow down when the archive does | By then the queries are slow too |
+
+## What each second's p99 follows
+
+On 45 real replicas at the peak, it was 100 to 130 ms in most seconds.
+
+| Seconds | p99, ms | With |
+| --- | --- | --- |
+| Four, around a fork of six blocks | 176 to 270 | **Full collections on 35 of the 45 replicas,** of 0.3 s each |
+| Three, around a fork of five at the usual load, with no collections | 125 to 139, from 93 | The burst itself |
+| One | 180 | Probably a new catalog |
+| The first of the loss; of the return | 266; 200 | |
+
+Every replica looked at its heap each 30 s from its start, and the peak had grown all heaps at once. The intervals are now random, from 30 to 180 s. That has not run on real hosts.
+
+Tip lag was not improved. Under load, the leader's account of a slow tip had 500 to 800 ms until the first copies, and 100 to 290 ms for the record, which takes about four requests to the archive in a row.
+Overlapping those changes the rules of recovery, so it needs the model checker first.
