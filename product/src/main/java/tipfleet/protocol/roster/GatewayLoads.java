@@ -1,6 +1,5 @@
 package tipfleet.protocol.roster;
 
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -77,19 +76,26 @@ public final class GatewayLoads {
 
     /** Every proof crosses the links of the gateway's zone. At most one zone can be far worse than each other one, and it must not have most gateways. */
     private boolean judge(String zone) {
-        Map<String, IntSummaryStatistics> zones = gateways.values().stream()
+        Map<String, List<Integer>> zones = gateways.values().stream()
                 .collect(Collectors.groupingBy(
-                        heard -> Zones.key(heard.zone()), TreeMap::new, Collectors.summarizingInt(Heard::stalls)));
-        IntSummaryStatistics own = Objects.requireNonNull(zones.remove(zone));
-        double stalls = own.getAverage() * (zone.equals(lossy) ? 2 : 1);
+                        heard -> Zones.key(heard.zone()),
+                        TreeMap::new,
+                        Collectors.mapping(Heard::stalls, Collectors.toList())));
+        List<Integer> own = Objects.requireNonNull(zones.remove(zone));
+        int stalls = median(own) * (zone.equals(lossy) ? 2 : 1);
         // With one zone lost, the gateways of the last could not carry the load.
         boolean isLossy = zones.size() > 1
-                && 2 * own.getCount() <= gateways.size()
-                && zones.values().stream().allMatch(other -> Stalls.areFarMore(stalls, other.getAverage()));
+                && 2 * own.size() <= gateways.size()
+                && zones.values().stream().allMatch(other -> Stalls.areFarMore(stalls, median(other)));
         if (isLossy || zone.equals(lossy)) {
             lossy = isLossy ? zone : null;
         }
         return isLossy;
+    }
+
+    /** The lower one, since a lossy network stalls all of a zone's gateways, and a slow host only its own. */
+    private static int median(List<Integer> stalls) {
+        return stalls.stream().sorted().toList().get((stalls.size() - 1) / 2);
     }
 
     private static double sum(NavigableMap<Long, Heard> some, @Nullable String zone) {

@@ -54,4 +54,16 @@ class GatewayLoadsTest {
         assertThat(loads.report(new GatewayLoad(3, 0, "c", 9), 0).standAside()).isFalse();
         assertThat(loads.report(lossy, 0).standAside()).isFalse();
     }
+
+    @Test
+    void oneSlowGatewayDoesNotPutItsZoneAside() {
+        for (int id = 0; id < 6; id++) {
+            loads.report(new GatewayLoad(id, 0, "zone-" + id % 3, 1), 0);
+        }
+
+        assertThat(loads.report(new GatewayLoad(0, 0, "zone-0", 50), 0).standAside())
+                .isFalse();
+        assertThat(loads.report(new GatewayLoad(3, 0, "zone-0", 50), 0).standAside())
+                .isTrue();
+    }
 }
