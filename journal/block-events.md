@@ -83,6 +83,8 @@ Each step alone, on one warm thread, in ms for the busy block:
 - The writer first kept its terms in a `HashMap`. A block of nothing but transfers between strangers then needed over 450 MB of heap for a post of 25 MB, where 0.8.0 needs under 200. With arrays it needs
   under 375. Such a block's file is four times its post, and twice what it was.
 -
+- A topic's entry has a group for each contract, and a search read the whole entry. That is cheap once, but an indexer pairs one event with up to 1,000 contracts, and each pair read 50 KB again.
+  A pair with a common term now takes its contract's transactions if they are few.
 
 ## What is left
 

@@ -34,6 +34,9 @@ import tipfleet.storage.ethereum.Topics;
 public final class BlockEvents {
     static final int FOOTER_BYTES = FrameReader.OVERHEAD + 1 + 4 * Integer.BYTES;
 
+    /** Reading so many transactions costs about what a common term's list does. */
+    private static final int FEW_TRANSACTIONS = 16;
+
     /** Is shown one term at a time, and may pause or stop the walk. */
     @FunctionalInterface
     public interface Visitor<K, V> {
@@ -81,7 +84,7 @@ public final class BlockEvents {
     public BitSet transactions(Collection<EventKey> keys) throws IOException {
         BitSet found = new BitSet();
         for (EventKey key : keys) {
-            for (Group group : (Topics.address(key.term()) == null ? words : addresses).groups(key.term())) {
+            for (Group group : tableOf(key.term()).groups(key.term())) {
                 if (key.finds(group.role())
                         && (key.contract() == null || key.contract().equals(contract(group)))) {
                     group.forEachIndex(found::set);
@@ -89,6 +92,24 @@ public final class BlockEvents {
             }
         }
         return found;
+    }
+
+    /**
+     * The same for one key, but it may give a few more. An indexer pairs one event's name with a thousand contracts, and this spares
+     * it a reading of that name's long list for each of them.
+     */
+    public BitSet candidates(EventKey key) throws IOException {
+        Address contract = key.contract();
+        if (contract != null && !addresses.mayHave(Topics.of(contract))) {
+            return new BitSet(0);
+        } else if (contract != null && tableOf(key.term()).isCommon(key.term())) {
+            BitSet ofContract = transactions(
+                    List.of(key.isTopic() ? EventKey.logs(contract) : EventKey.transfersOfAsset(contract)));
+            if (ofContract.cardinality() <= FEW_TRANSACTIONS) {
+                return ofContract;
+            }
+        }
+        return transactions(List.of(key));
     }
 
     /** The indexes of the transactions that have the account as a {@linkplain TransferRules#derivedParties derived party}. */
@@ -180,6 +201,10 @@ public final class BlockEvents {
         int[] indexes = all.build().toArray();
         Arrays.sort(indexes);
         return indexes;
+    }
+
+    private TermTable tableOf(Hash term) {
+        return Topics.address(term) == null ? words : addresses;
     }
 
     private @Nullable Address contract(Group group) {

@@ -124,7 +124,7 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
         return sha256.digest();
     }
 
-    private boolean isTopic() {
+    boolean isTopic() {
         return (TOPIC_KINDS >>> kind & 1) != 0;
     }
 }

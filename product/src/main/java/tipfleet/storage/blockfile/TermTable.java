@@ -60,6 +60,17 @@ final class TermTable {
         return keyBytes == Hash.BYTES ? Key.of(term) : Key.of(Objects.requireNonNull(Topics.address(term)));
     }
 
+    /** It reads nothing. */
+    boolean mayHave(Hash term) {
+        return table.mayContain(key(term, keyBytes));
+    }
+
+    /** Whether the term's groups are too many for a page. */
+    boolean isCommon(Hash term) throws IOException {
+        ByteBuffer value = table.get(key(term, keyBytes));
+        return value != null && value.get(value.position()) == ELSEWHERE;
+    }
+
     List<Group> groups(Hash term) throws IOException {
         ByteBuffer value = table.get(key(term, keyBytes));
         return value == null ? List.of() : groups(value);

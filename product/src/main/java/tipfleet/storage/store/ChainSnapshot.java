@@ -359,8 +359,7 @@ final class ChainSnapshot implements Snapshot {
         return postings(
                 key,
                 range,
-                (height, rest) ->
-                        eventReads().postings(unsealed(height), rest, events -> events.transactions(List.of(key))));
+                (height, rest) -> eventReads().postings(unsealed(height), rest, events -> events.candidates(key)));
     }
 
     @Override

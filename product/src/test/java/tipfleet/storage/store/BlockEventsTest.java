@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,8 @@ class BlockEventsTest {
             Map<EventKey, BitSet> listed = new HashMap<>();
             for (boolean bare : List.of(false, true)) {
                 events.forEachKey(bare, (key, indexes) -> {
+                    assertThat(events.candidates(key).stream())
+                            .containsAll(IntStream.of(indexes.get()).boxed().toList());
                     assertThat(key.isBareTopic()).isEqualTo(bare);
                     assertThat(listed.put(key, events.transactions(List.of(key))))
                             .isNull();
@@ -100,21 +103,9 @@ class BlockEventsTest {
         BlockEventsWriter writer =
                 new BlockEventsWriter(new BlockHeader(5, block.hash(), block.parent(), 0, 30_000), true);
         for (int i = 0; i < 30_000; i++) {
-            String log = "{'logs':[{'address':'%s','topics':['%s']}]}"
+            String log = "{'address':'%s','topics':['%s']}"
                     .formatted(new Address(i % each, 0, 0), new Hash(i / each + 1, 0, 0, 0));
-            writer.add(
-                    i,
-                    new Transaction(
-                            block.hash(),
-                            new Address(1, 1, 1),
-                            null,
-                            Amount.ZERO,
-                            Amount.ZERO,
-                            0,
-                            false,
-                            Bytes.EMPTY,
-                            RpcFixture.bytes(log),
-                            List.of()));
+            writer.add(i, withLog(i, log));
         }
 
         assertThat(writer.inMemory()
@@ -125,29 +116,49 @@ class BlockEventsTest {
 
     @Test
     void aTopicOfABusyBlockIsFoundInOneSmallRead() throws IOException {
-        Block block = new TokenLedger().next(1);
-        Transaction first = block.transactions().getFirst();
-        List<Transaction> all = IntStream.range(0, 20_000)
-                .mapToObj(i -> new Transaction(
-                        new Hash(1, 1, 1, i),
-                        first.from(),
-                        null,
-                        Amount.ZERO,
-                        Amount.ZERO,
-                        0,
-                        false,
-                        Bytes.EMPTY,
-                        RpcFixture.bytes("{'logs':[{'topics':['%s']}]}".formatted(new Hash(i, 0, 0, 0))),
-                        List.of()))
-                .toList();
-        Block busy = new Block(5, block.hash(), block.parent(), 0, all, List.of(), block.ethereum());
-        BlockEvents events = file(busy, FeatureLevel.THREE).loadEvents(ByteBuffer::allocate);
-        reads.clear();
+        BlockEvents events = busyBlock(i -> "{'topics':['%s']}".formatted(new Hash(i, 0, 0, 0)));
 
         BitSet found = events.transactions(List.of(EventKey.logs(null, 0, new Hash(12_345, 0, 0, 0))));
 
         assertThat(found.stream()).containsExactly(12_345);
         assertThat(reads).singleElement().matches(bytes -> bytes < 2_000);
+    }
+
+    @Test
+    void aCommonEventOfARareContractIsFoundWithoutReadingAllOfThatEvent() throws IOException {
+        BlockEvents events = busyBlock(
+                i -> "{'address':'%s','topics':['%s']}".formatted(new Address(i, 0, 0), TokenLedger.TRANSFER));
+
+        BitSet found = events.candidates(EventKey.logs(new Address(12_345, 0, 0), 0, Hash.parse(TokenLedger.TRANSFER)));
+
+        assertThat(found.stream()).containsExactly(12_345);
+        assertThat(reads).allMatch(bytes -> bytes < 2_000);
+    }
+
+    /** Each of its transactions has one log. Only later reads are noted. */
+    private BlockEvents busyBlock(IntFunction<String> log) throws IOException {
+        Block block = new TokenLedger().next(0);
+        List<Transaction> all = IntStream.range(0, 20_000)
+                .mapToObj(i -> withLog(i, log.apply(i)))
+                .toList();
+        Block busy = new Block(5, block.hash(), block.parent(), 0, all, List.of(), block.ethereum());
+        BlockEvents events = file(busy, FeatureLevel.THREE).loadEvents(ByteBuffer::allocate);
+        reads.clear();
+        return events;
+    }
+
+    private static Transaction withLog(int number, String log) {
+        return new Transaction(
+                new Hash(1, 1, 1, number),
+                new Address(1, 1, 1),
+                null,
+                Amount.ZERO,
+                Amount.ZERO,
+                0,
+                false,
+                Bytes.EMPTY,
+                RpcFixture.bytes("{'logs':[" + log + "]}"),
+                List.of());
     }
 
     private static String entries(Index kind, BlockFile file) throws IOException {
