@@ -1,7 +1,7 @@
 # Rounds of needs, and a full replica's windows
 
 **Outcome:** a history no longer asks owners for empty runs or for bases that they mostly lack, and a call away from its owner takes one round in place of two.
-In a true overload of real processes, 0.92 to 0.99 of the answers now come within 300 ms, where 0.25 to 0.35 did. The changes to rounds are counted in tests only, and have not been timed.
+In a true overload of real processes, 0.92 to 0.99 of the answers now come within 300 ms, where 0.25 to 0.35 did. The changes to rounds have not been timed alone.
 
 ## Where the rounds came from
 
@@ -22,10 +22,13 @@ The second column is also an overload. A trip over a link took 6 ms in calm and 
 
 | Cause | Change |
 | --- | --- |
-| Spare room on the disks holds a part of the base of histories. One hit at any owner brought 16 more searches, of up to three owners in turn, mostly in other cells | A miss at a base counts as three hits, so owners are asked only while they have about three parts in four. With half, under 5% of searches ask. The archive gets the hits that this gives up: at 400 replicas at most a sixth more reads, by calculation |
+| Among 400 replicas, spare room on the disks holds a part of the base of histories. One hit at any owner brought 16 more searches, of up to three owners in turn, mostly in other cells | A miss at a base counts as three hits, so owners are asked only while they have about three parts in four. With half, under 5% of searches ask. The archive gets the hits that this gives up: at 400 replicas at most a sixth more reads, by calculation |
 | An account's key in `EVENTS` is a hash, so it has other owners than the account. A new segment's run has 32 parts, though on this ledger it is empty. A page asked for it twice, since the second search has another range | A run whose size in the catalog is that of empty parts is not searched |
 | A full disk evicts the oldest run of a tier first, which was the empty base of `EVENTS` | A base of lists in one part ranks with the balances |
 | A call away from its owner asked the owners, came back, and then asked for the base | The base's need rides with the owners'. The gateway starts both, and drops the read if the owners settle the search |
+
+A later run on 45 real replicas had the first two changes. The needs of `EVENTS` were gone, and a history took 0.85 to 0.97 rounds outside overloads, also after seals. Its needs at owners stayed at 0.2 to 0.3,
+so in that fleet the base is not their cause. We take them for runs that later owners have no room for, which the last change meets, but have not shown it. For 400 replicas the cause is inferred from counts and sizes.
 
 We had guessed that the needs of `EVENTS` came with merges. They come with a seal, and end with the merge, whose run has one part.
 
@@ -68,6 +71,21 @@ Windows of 20 ms without either rule gave only 0.55.
 
 The simulation still lets a replica show that it is alive while a frame waits unread. Without that, 1.7% of calls left their cell in a surge, and with 90 gateways for a cell only 0.05 of capacity was timely.
 The truth lies between, since a real loop reads its sockets every 3 ms unless the host's tunnel holds the packets. Real hosts should say which.
+
+## A cold fleet
+
+Eight replicas, a gateway, the computed archive and the client shared four cores, with no trained caches, and met 1,500 requests/s at once. **This is not fixed.**
+
+| What was cold | Failed | Refusals |
+| --- | --- | --- |
+| All, in release 0.8.0 | 3,853 | `overloaded` |
+| All, now | 3,905 and 3,665, within 10 s | Nine in ten `overloaded` |
+| Nothing, after a rest of 6 s | none | |
+| Only the gateway | 435, 677, 400 and 326, within 5 s | `history_unavailable` |
+| The same, with 256 reads under way at least, in place of 32 | 328 and 446 | The same |
+
+We had blamed the limit on reads, which starts low. The last two rows say that it matters little. The gateway's two loops for the archive ran or waited for a core all the time, in code that was not yet compiled,
+and needs ran out of time in their queues. A trained cache is the next thing to measure.
 
 ## What was not merged
 

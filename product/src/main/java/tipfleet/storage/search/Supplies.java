@@ -60,8 +60,8 @@ public final class Supplies {
                     case Supply.BaseHead(var head, Supply.Extras extras) -> bytes(head.newest()) + add(extras);
                     case Supply.WithHead(Supply entries, Supply head) ->
                         add(need, entries)
-                                + (need instanceof Need.AtOwners asked && asked.ahead() instanceof Need.InRun ahead
-                                        ? add(ahead, head)
+                                + (need instanceof Need.AtOwners asked && asked.ahead() != null
+                                        ? add(asked.ahead(), head)
                                         : 0);
                     case Supply.Content(Bytes bytes) -> {
                         if (need instanceof Need.BlockRange range && bytes.length() == range.length()) {
