@@ -24,6 +24,9 @@ import tipfleet.storage.run.SegmentScan;
 final class EarlyScan {
     private static final Logger LOG = LoggerFactory.getLogger(EarlyScan.class);
 
+    /** It holds all indexes at once, which for a fifteenth of a full-size segment is about 235 MiB at the end. Shares are uneven. */
+    private static final long MOST_BYTES = 384 << 20;
+
     private final WindowBlocks blocks;
     private final PartFiles files;
     private final DutyCycle pace;
@@ -79,10 +82,10 @@ final class EarlyScan {
         }
     }
 
-    /** Going by the blocks so far. A buffer takes memory in large steps, so those of the first block count for two. */
+    /** Going by the blocks so far. */
     private static boolean willFit(SegmentScan scan, RunPolicy policy) {
-        int count = Math.max(2, scan.blockCount());
-        return scan.nativeBytes() / count * Math.max(count, policy.segmentBlocks()) <= SegmentCutter.PASS_BYTES;
+        int count = Math.max(1, scan.blockCount());
+        return scan.nativeBytes() / count * Math.max(count, policy.segmentBlocks()) <= MOST_BYTES;
     }
 
     /** The guess is a segment of three quarters of the usual length. A smaller run has wider parts, so their slots include the true ones. */

@@ -121,9 +121,9 @@ final class SortBuffer implements AutoCloseable {
         int length = bucket.newest.position();
         if (slab.byteSize() < length) {
             slab = arena.allocate(SLAB_BYTES);
-            nativeBytes += SLAB_BYTES;
         }
         MemorySegment.copy(bucket.newest.array(), 0, slab, ValueLayout.JAVA_BYTE, 0, length);
+        nativeBytes += length;
         bucket.chunks.add(slab.asSlice(0, length));
         slab = slab.asSlice(length);
         bucket.newest.clear();
