@@ -23,6 +23,7 @@ The 260 links were a gateway's own cell of 66, a spare cell in its zone, and one
 
 Linux holds an acknowledgement for 40 ms, in the hope of a reply. Once that has been in vain, it acknowledges the connection's next request at once. So a slow request cost two packets more, and a client's connection that lay idle did too.
 No option lengthens the 40 ms, but clearing `TCP_QUICKACK` removes the second packet. The client also uses its warm connections in turn, where it took the newest.
+A client that sends a request in two writes without `TCP_NODELAY` now waits for that acknowledgement after a slow response too, as it always did after a quick one.
 
 The rig had the gateway behind a tunnel that counted packets, with 5,000 requests/s, and a quarter of the answers held for 45 ms.
 
@@ -30,6 +31,8 @@ The rig had the gateway behind a tunnel that counted packets, with 5,000 request
 | --- | --- | --- |
 | The gateway's | 0.44 | 0.24 |
 | The client's | 0.05 | under 0.01; 0.05 at 300 requests/s |
+
+The archive's connections probably have the same waste: they are used newest first, over many addresses and loops. That is the next thing to count.
 
 ## Cells and slots
 
