@@ -12,7 +12,7 @@ import tipfleet.runtime.os.SetupException;
 public final class ListWatch {
     private ListWatch() {}
 
-    /** @throws SetupException if the list is malformed or empty */
+    /** Reads the list, and throws {@link SetupException} if it is malformed or empty. */
     public static Reloading<List<Endpoint>> of(Reloading.Source<List<URI>> source) throws IOException {
         return new Reloading<>("list of replicas", () -> {
             List<Endpoint> listed = source.read().stream().map(Hosts::endpoint).toList();
