@@ -14,7 +14,7 @@ import tipfleet.runtime.control.Role;
         name = "train",
         description = {
             "Make replicas or gateways start and warm up sooner, by saving the JVM's loaded classes and profiles.",
-            "Run it once after installing or upgrading tipfleet or the JDK. It takes a minute or two. The file serves any"
+            "A release brings these files, for the JDK that built it. It takes a minute or two. The file serves any"
                     + " host with the same JDK, if it is copied with the jars and their times are kept."
         })
 final class TrainCommand implements Callable<Integer> {

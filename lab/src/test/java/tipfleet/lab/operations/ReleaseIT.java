@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The archive, built from a fresh clone of the last commit and unpacked elsewhere, with the clone gone. */
 @Tag("tools")
 class ReleaseIT {
-    private static final Duration BUILD_PATIENCE = Duration.ofMinutes(10);
+    private static final Duration BUILD_PATIENCE = Duration.ofMinutes(20);
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!https?:)([^)#\\s]+)[^)]*\\)");
 
     @TempDir
@@ -60,12 +60,18 @@ class ReleaseIT {
     }
 
     @Test
-    void itRunsAFleetOnOneMachine() throws Exception {
+    void itRunsAFleetOnOneMachineWithTheCachesThatItBrings() throws Exception {
         start("up --replicas 2 --coordinators 1 --block-interval 200ms --base-port " + FreePorts.findRange(13));
         await().atMost(Child.PATIENCE).until(() -> Files.exists(folder.resolve("fleet/fleet.json")));
 
-        for (FleetFile.Node replica : FleetFile.read(folder.resolve("fleet")).nodes(Role.REPLICA)) {
-            assertServesPayments(replica.url());
+        for (Role role : List.of(Role.REPLICA, Role.GATEWAY)) {
+            for (FleetFile.Node node : FleetFile.read(folder.resolve("fleet")).nodes(role)) {
+                assertServesPayments(node.url());
+                // A JVM that finds the cache unfit starts without it, so the command line would prove nothing.
+                assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/maps")))
+                        .contains(
+                                installation.toRealPath().resolve(role + ".aot").toString());
+            }
         }
     }
 
