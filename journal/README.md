@@ -53,6 +53,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
 | [Cheaper blocks](cheaper-blocks.md) | Chunks travel in bursts, for a fifth fewer packets. Letting parity vouch for abandoned blocks could lose one, and was undone. It has what sealing costs an owner, and designs for cutting runs once. |
+| [The early scan](early-scan.md) | Owners scan each block as it settles, since cutting once would double the archive's traffic. Fresh parity spares most read-backs. It has the profiles of a post and of `import`, which miss their goals. |
 
 ## Storage
 

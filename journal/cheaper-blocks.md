@@ -2,7 +2,7 @@
 
 **Outcome:** the relay takes a fifth fewer packets, and an owner in a cell of 15 scans a segment once. Replicas still read abandoned blocks back, since the rule that spared them could lose a block.
 That should take an idle one-core replica from 38% busy and 1,080 packets a second to about 32% and 800. The goal was 27% and 650. Runs are still cut by every owner.
-The estimate is calculated; none of this has run on small machines.
+The estimate is calculated; none of this has run on small machines. [The early scan](early-scan.md) has what came next.
 
 ## The problem
 
