@@ -60,8 +60,8 @@ public final class ExpectedAnswer {
     /** Writes the data or the error. A cursor must be on the served tip's chain, and all else comes from that of {@code tip}. */
     private void outcome(Query query, ModelBlock tip, ModelBlock served) {
         if (query instanceof Query.Paged page
-                && page.cursor() instanceof Query.Cursor cursor
-                && !served.includes(cursor.block())) {
+                && page.cursor() != null
+                && !served.includes(page.cursor().block())) {
             error(409, "cursor_abandoned", false);
             return;
         }

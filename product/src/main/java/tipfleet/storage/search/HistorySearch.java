@@ -117,7 +117,11 @@ public final class HistorySearch {
     private Findings onDisk(Search search, Shards shards) {
         List<RunEntry> here = new ArrayList<>();
         Findings found = new Findings(here, local.search(search, shards, here));
-        while (!found.complete(search) && emptyRunAt(search.kind(), found.nextHeight()) instanceof SortedRun empty) {
+        while (!found.complete(search)) {
+            SortedRun empty = emptyRunAt(search.kind(), found.nextHeight());
+            if (empty == null) {
+                break;
+            }
             found = new Findings(found.entries(), search.range().beyond(empty.first(), empty.last()));
             if (!found.complete(search)) {
                 List<RunEntry> more = new ArrayList<>();

@@ -68,7 +68,7 @@ public final class WatchedLedger {
                 .collect(Collectors.joining(",", "[", "]"));
     }
 
-    /** @param parent null for the first block */
+    /** Makes a block, which is the first if the parent is null. */
     public Block after(Block parent, int transactions, int mostTransfers) {
         int serial = blocks.size() + 1;
         boolean hasMember = random.nextBoolean();

@@ -82,7 +82,7 @@ class ShareDealerTest {
 
         assertThat(parts).hasSize(replicas / 3).allSatisfy((_, links) -> {
             assertThat(links.getCount()).isLessThanOrEqualTo(7);
-            assertThat(links.getSum() * (replicas / 3) / gatewaysInZone).isCloseTo(1, within(0.03));
+            assertThat(links.getSum() * parts.size() / gatewaysInZone).isCloseTo(1, within(0.03));
         });
     }
 

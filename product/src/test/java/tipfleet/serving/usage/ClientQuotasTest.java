@@ -196,9 +196,11 @@ class ClientQuotasTest {
 
     private int turns(String text, int count) {
         int taken = 0;
-        for (Bill turn;
-                taken < count && (turn = bill("alice", Sender.UNSAID, BALANCE, Bill.Kind.TURN)).admit();
-                taken++) {
+        for (; taken < count; taken++) {
+            Bill turn = bill("alice", Sender.UNSAID, BALANCE, Bill.Kind.TURN);
+            if (!turn.admit()) {
+                break;
+            }
             turn.answered(Status.OK, ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)));
         }
         return taken;
