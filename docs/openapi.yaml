@@ -332,6 +332,7 @@ paths:
       summary: A page of the tokens that an account has ever sent or received, the latest to appear first
       parameters:
         - $ref: '#/components/parameters/Address'
+        - {name: kinds, in: query, description: Give each token's kind. A page then has at most 100., schema: {type: boolean}}
         - $ref: '#/components/parameters/Before'
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Order'
@@ -422,6 +423,48 @@ paths:
         '409': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/accounts/{address}/holdings:
+    get:
+      operationId: listHoldings
+      tags: [upstream]
+      summary: A page of up to 100 of an account's tokens, in the order of its assets, without those whose balance is 0
+      parameters:
+        - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/Before'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Order'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/At'
+        - $ref: '#/components/parameters/IfNoneMatch'
+        - $ref: '#/components/parameters/LedgerAfter'
+      responses:
+        '200': {$ref: '#/components/responses/Holdings'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '413': {$ref: '#/components/responses/TooMuch'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/tokens/{address}:
+    get:
+      operationId: getToken
+      tags: [upstream]
+      summary: A token's name, symbol, decimals and supply, which a gateway asks of its upstream node
+      parameters:
+        - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/At'
+        - $ref: '#/components/parameters/IfNoneMatch'
+        - $ref: '#/components/parameters/LedgerAfter'
+      responses:
+        '200': {$ref: '#/components/responses/Token'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/stream:
     get:
       operationId: streamTips
@@ -501,7 +544,7 @@ paths:
       tags: [queries]
       summary: Etherscan's dialect, whose actions and their parameters are in etherscan.md. A POST of a form works too
       parameters:
-        - {name: module, in: query, required: true, schema: {type: string, enum: [account, block, logs, transaction, proxy]}}
+        - {name: module, in: query, required: true, schema: {type: string, enum: [account, block, logs, stats, transaction, proxy]}}
         - {name: action, in: query, required: true, schema: {type: string}}
         - $ref: '#/components/parameters/LedgerAfter'
         - {name: others, in: query, explode: true, schema: {type: object, additionalProperties: true}}
@@ -515,7 +558,7 @@ paths:
       tags: [queries]
       summary: Etherscan's dialect, whose actions and their parameters are in etherscan.md. A POST of a form works too
       parameters:
-        - {name: module, in: query, required: true, schema: {type: string, enum: [account, block, logs, transaction, proxy]}}
+        - {name: module, in: query, required: true, schema: {type: string, enum: [account, block, logs, stats, transaction, proxy]}}
         - {name: action, in: query, required: true, schema: {type: string}}
         - $ref: '#/components/parameters/LedgerAfter'
         - {name: others, in: query, explode: true, schema: {type: object, additionalProperties: true}}
@@ -1156,6 +1199,24 @@ components:
         Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/TokenBalanceListAnswer'}}}
+    Holdings:
+      description: If the upstream node is anvil, neither the headers nor the body name a block.
+      headers:
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
+        ETag: {schema: {type: string}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/HoldingPageAnswer'}}}
+    Token:
+      description: If the upstream node is anvil, neither the headers nor the body name a block.
+      headers:
+        Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+        Ledger-Epoch: {schema: {type: integer}}
+        Ledger-Token: {schema: {type: string}}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
+        ETag: {schema: {type: string}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/TokenAnswer'}}}
     Etherscan:
       description: A result or an error. With status 429, a refusal. Only a reply from the tip has the block's headers.
       headers:
@@ -1493,6 +1554,7 @@ components:
       required: [asset]
       properties:
         asset: {$ref: '#/components/schemas/Address'}
+        kind: {$ref: '#/components/schemas/TokenKind'}
     PlacedTransfer:
       type: object
       required: [kind, asset, from, to, value, status, transactionHash, position, blockHeight, blockHash, blockTime, index]
@@ -1546,6 +1608,51 @@ components:
         balance: {type: [string, 'null'], pattern: '^[0-9]+$'}
         symbol: {type: [string, 'null']}
         decimals: {type: [integer, 'null']}
+    HoldingPageAnswer:
+      type: object
+      required: [data]
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/HoldingPage'}
+    HoldingPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Holding'}}
+        next: {type: [string, 'null']}
+        historyFrom: {$ref: '#/components/schemas/Count'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
+    Holding:
+      description: A member is null if the contract has no such function. So is the balance of an erc1155, which has one for each id.
+      type: object
+      required: [asset, kind, balance, symbol, decimals]
+      properties:
+        asset: {$ref: '#/components/schemas/Address'}
+        kind: {$ref: '#/components/schemas/TokenKind'}
+        balance: {type: [string, 'null'], pattern: '^[0-9]+$'}
+        symbol: {type: [string, 'null']}
+        decimals: {type: [integer, 'null']}
+    TokenKind:
+      description: That of the account's first transfer of the token.
+      type: string
+      enum: [token, erc721, erc1155]
+    TokenAnswer:
+      type: object
+      required: [data]
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Token'}
+    Token:
+      description: A member is null if the contract has no such function.
+      type: object
+      required: [address, name, symbol, decimals, supply]
+      properties:
+        address: {$ref: '#/components/schemas/Address'}
+        name: {type: [string, 'null']}
+        symbol: {type: [string, 'null']}
+        decimals: {type: [integer, 'null']}
+        supply: {type: [string, 'null'], pattern: '^[0-9]+$'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
     EtherscanReply:
       type: object
       required: [status, message, result]

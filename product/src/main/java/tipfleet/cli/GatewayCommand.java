@@ -45,6 +45,7 @@ import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.http.TrustedProxies;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.upstream.Upstream;
+import tipfleet.serving.upstream.UpstreamMethods;
 import tipfleet.serving.usage.ClientQuotas;
 import tipfleet.serving.usage.QuotaFile;
 import tipfleet.serving.usage.SlowLog;
@@ -130,6 +131,14 @@ final class GatewayCommand implements Callable<Integer> {
                     "An Ethereum node for the JSON-RPC calls that replicas cannot answer, such as eth_call and sending.")
     private @Nullable URI upstream;
 
+    @Option(
+            names = "--upstream-methods",
+            paramLabel = "METHOD",
+            split = ",",
+            description =
+                    "More JSON-RPC methods to pass to that node, such as eth_simulateV1. Any client may call them.")
+    private List<String> upstreamMethods = List.of();
+
     // It gives each client behind a proxy a fair share of its own. It is off because a client that reaches the port
     // directly could name itself anew at will. Give it whenever a proxy is in front: see journal/explorer-indexes.md.
     @Option(
@@ -158,6 +167,7 @@ final class GatewayCommand implements Callable<Integer> {
                 drainTime != null ? drainTime : GatewaySettings.defaultDrainTime(host),
                 serveLost.isChosen(),
                 SetupException.validated(() -> TrustedProxies.parse(trustedProxies)));
+        UpstreamMethods methods = SetupException.validated(this::methodsForNode);
         Path file = quotaFile;
         var quotaSetting = file == null ? null : new Reloading<>("quotas", () -> QuotaFile.read(file));
         var list = replicas.hasUrls() ? ListWatch.of(replicas::read) : null;
@@ -181,7 +191,7 @@ final class GatewayCommand implements Callable<Integer> {
             open.add(() -> Transport.stop(hub.parent()));
             TipPolls polls = open.add(TipPolls.start(network, hub, seats));
             open.add(new MovedSeatSearch(network, group.next(), seats));
-            Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
+            Upstream node = upstream == null ? null : open.add(new Upstream(upstream, methods));
             ClientQuotas quotas = new ClientQuotas();
             if (quotaSetting != null) {
                 open.add(follow(quotaSetting, quotas::set));
@@ -265,5 +275,12 @@ final class GatewayCommand implements Callable<Integer> {
                     + " --coordinators and --credentials, as a replica has them, or --dir for a fleet that `up` runs");
         }
         return fleet;
+    }
+
+    private UpstreamMethods methodsForNode() {
+        if (upstream == null && !upstreamMethods.isEmpty()) {
+            throw new IllegalArgumentException("--upstream-methods needs --upstream");
+        }
+        return new UpstreamMethods(upstreamMethods);
     }
 }

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -82,6 +85,13 @@ final class UpCommand implements Callable<Integer> {
             paramLabel = "URL",
             description = "The gateway's upstream Ethereum node, in this run.")
     private @Nullable URI upstream;
+
+    @Option(
+            names = "--upstream-methods",
+            paramLabel = "METHOD",
+            split = ",",
+            description = "More JSON-RPC methods that the gateway passes to that node, in this run.")
+    private List<String> upstreamMethods = List.of();
 
     @Option(names = "--ledger", description = "synthetic, or none to publish blocks yourself. Default: synthetic.")
     private UpSettings.@Nullable Ledger ledger;
@@ -237,8 +247,11 @@ final class UpCommand implements Callable<Integer> {
     }
 
     private String[] gatewayOptions() {
-        return upstream == null
-                ? new String[] {"--threads", "1"}
-                : new String[] {"--threads", "1", "--upstream", upstream.toString()};
+        List<String> options = new ArrayList<>(List.of("--threads", "1"));
+        if (upstream != null) {
+            Collections.addAll(options, "--upstream", upstream.toString());
+        }
+        upstreamMethods.forEach(method -> Collections.addAll(options, "--upstream-methods", method));
+        return options.toArray(String[]::new);
     }
 }

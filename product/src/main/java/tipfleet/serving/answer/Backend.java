@@ -7,11 +7,15 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.RpcStep;
 
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
 public interface Backend {
     /** What this many calls read stays in the processor's caches until the last of them is answered. */
     int PREFETCHED_CALLS = 32;
+
+    Refused NO_UPSTREAM =
+            new Refused("no_upstream", "tokens' names and amounts need a gateway that has an upstream node");
 
     /** Answers from a block that was the tip at some moment after this was called (P2), or refuses in bounded time. */
     void answer(Call call, Recipient recipient);
@@ -33,6 +37,16 @@ public interface Backend {
     /** Finds out whether it is {@link #ready}, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
     default void checkReady(Consumer<Boolean> callback) {
         callback.accept(ready());
+    }
+
+    /** Whether it has an upstream node. */
+    default boolean hasNode() {
+        return false;
+    }
+
+    /** Takes that step of the call, which the replicas have answered from that tip. */
+    default void callTokens(Call call, TipName tip, RpcStep.CallTokens step, Recipient recipient) {
+        recipient.refused(NO_UPSTREAM);
     }
 
     /** Whether this JSON-RPC request may wait for an upstream node, which can take far longer than a refusal does. */

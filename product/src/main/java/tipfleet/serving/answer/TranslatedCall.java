@@ -1,5 +1,6 @@
 package tipfleet.serving.answer;
 
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.RefusalException;
@@ -9,7 +10,7 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcStep;
 import tipfleet.serving.query.BlockName;
 
-/** Takes the steps of a {@link Route.Translated} request. Its event loop owns it. */
+/** Takes the steps of a {@link Route.Translated} request, or of a {@linkplain Route.Gated#completion completion}. Its event loop owns it. */
 public final class TranslatedCall implements Recipient {
     private final Backend backend;
     private final Call call;
@@ -31,13 +32,20 @@ public final class TranslatedCall implements Recipient {
                     call.position().isEmpty() ? route.firstStep() : RpcStep.passOn(route.calls(), call.position());
             take(step, null, backend, call, client);
         } else {
-            backend.answer(call, client);
+            var completion = backend.hasNode() ? call.route().completion() : null;
+            backend.answer(call, completion == null ? client : new TranslatedCall(backend, call, client, completion));
         }
     }
 
     private static void take(RpcStep step, @Nullable TipName tip, Backend backend, Call call, Recipient client) {
         switch (step) {
             case RpcStep.Done(Answer answer) -> client.answered(tip, answer);
+            case RpcStep.CallTokens calls -> {
+                // Asked now, since the answer may come to name no block.
+                if (client.takes(Objects.requireNonNull(tip))) {
+                    backend.callTokens(call, tip, calls, client);
+                }
+            }
             case RpcStep.Get get ->
                 backend.answer(call.innerGet(get.target()), new TranslatedCall(backend, call, client, get.then()));
             case RpcStep.Ask ask ->

@@ -19,10 +19,6 @@ record AtRoute<T>(Route.Query<T> query, BlockName at) implements Route.Query<T> 
     private static final RestAbsence ABANDONED = RestAbsence.conflict(
             "block_abandoned", "at: the tip's chain has another block at that height; start again from the tip");
 
-    static boolean isTooOld(BlockName at, long tipHeight) {
-        return tipHeight - at.height() >= NEWEST_BLOCKS;
-    }
-
     @Override
     public Read<T> read() {
         return query.read();
@@ -42,7 +38,7 @@ record AtRoute<T>(Route.Query<T> query, BlockName at) implements Route.Query<T> 
         if (at.height() > chain.tip().height()) {
             throw new RefusalException(Refusals.AHEAD_OF_TIP);
         }
-        if (isTooOld(at, chain.tip().height())) {
+        if (chain.tip().height() - at.height() >= NEWEST_BLOCKS) {
             return bodies.absent(TOO_OLD, chain);
         }
         return bodies.answer(

@@ -1,49 +1,42 @@
 package tipfleet.serving.api;
 
-import java.util.function.Supplier;
-import tipfleet.serving.admission.RefusalException;
-import tipfleet.serving.admission.TipGate.Refused;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import tipfleet.serving.query.BlockName;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Runs contracts' calls for a request with {@code at=}. The replicas judge that block first, as they do for any query. The calls then name
- * it by its hash, and their answer names the tip of that later moment, so the block must still be allowed then.
+ * Answers a REST request from one query of the replicas and then contracts' calls. The query finds the tip, and judges {@code at=} as any
+ * does. The calls name their block by its hash. The answer names the query's tip, however far the tip has moved since.
  */
 final class CallsAt {
-    /** EIP-1898's code for a block that is not on the chain. */
-    private static final int NOT_FOUND = -32001;
-
-    private static final Refused CHANGING =
-            new Refused("upstream_failed", "the calls did not run at that block; retry");
-
     private CallsAt() {}
 
-    /** @param calls a batch in which every call names the block by its hash */
-    static RpcStep of(BlockName at, RpcStep.Ask calls) {
-        return ifAllowed(
-                at,
-                () -> new RpcStep.Ask(calls.body(), calls.position(), (tip, reply) -> {
-                    if ((tip == null || !AtRoute.isTooOld(at, tip.height())) && !lacksBlock(reply)) {
-                        return calls.then().apply(tip, reply);
-                    }
-                    // The tip has moved meanwhile, and the replicas say what became of the block.
-                    return ifAllowed(at, () -> {
-                        throw new RefusalException(CHANGING);
-                    });
-                }));
-    }
-
-    private static RpcStep ifAllowed(BlockName at, Supplier<RpcStep> next) {
+    /** @param data makes the answer's {@code data} from the query's */
+    static RpcStep of(@Nullable BlockName at, String target, BiFunction<ObjectNode, Tokens, ObjectNode> data) {
+        String pinned = at == null ? target : target + (target.contains("?") ? "&" : "?") + "at=" + at;
         return new RpcStep.Get(
-                "/v1/tip?at=" + at,
-                (_, answer) -> answer.status() == Status.OK ? next.get() : new RpcStep.Done(answer));
+                pinned,
+                (tip, answer) -> answer.status() != Status.OK
+                        ? new RpcStep.Done(answer)
+                        : new RpcStep.CallTokens(
+                                at == null ? requireNonNull(tip) : at,
+                                answer.copy(),
+                                (found, tokens) -> render(found, tokens, data)));
     }
 
-    private static boolean lacksBlock(Answer reply) {
-        return JsonMapper.shared()
-                .readTree(reply.copy().body().array())
-                .valueStream()
-                .anyMatch(each -> each.at("/error/code").asInt(0) == NOT_FOUND);
+    private static Answer render(Answer found, Tokens tokens, BiFunction<ObjectNode, Tokens, ObjectNode> data) {
+        ObjectNode body = JsonMapper.shared().readTree(found.body().array()).asObject();
+        ObjectNode queried = body.path("data").asObject();
+        ObjectNode made = data.apply(queried, tokens);
+        body.set("data", queried.has("asOf") ? made.set("asOf", queried.get("asOf")) : made);
+        if (!tokens.areOfBlock()) {
+            body.remove("block");
+        }
+        return new Answer(Status.OK, ByteBuffer.wrap(JsonMapper.shared().writeValueAsBytes(body)));
     }
 }

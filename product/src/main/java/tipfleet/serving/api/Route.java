@@ -1,6 +1,7 @@
 package tipfleet.serving.api;
 
 import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -29,6 +30,11 @@ public sealed interface Route {
         /** The same request with {@code at=}. Throws {@link IllegalArgumentException} if it takes none. */
         default Gated pinnedTo(BlockName at) {
             throw new IllegalArgumentException("at: this route does not take it");
+        }
+
+        /** What a gateway with an upstream node does with the replicas' answer and its block. Null if it gives that as it is. */
+        default @Nullable BiFunction<@Nullable BlockName, Answer, RpcStep> completion() {
+            return null;
         }
 
         /** The body of an HTTP 429, for a dialect whose clients would not understand the usual refusal. */
@@ -98,12 +104,20 @@ public sealed interface Route {
         }
     }
 
-    /** A request that its front answers by making JSON-RPC calls of its own, so that they may reach an upstream node. */
+    /** A request that its front answers by making calls of its own, so that they may reach an upstream node. */
     non-sealed interface Translated extends Gated {
         RpcStep firstStep();
 
-        /** The calls that do its work. They stand for the request's body, as when the port asks whether it may send a transaction. */
-        Bytes calls();
+        /** The JSON-RPC calls that do its work, if any do. They stand for the request's body, as when the port asks whether it may send a transaction. */
+        default Bytes calls() {
+            return Bytes.EMPTY;
+        }
+
+        /** That of its queries of the replicas, if it has no {@link #calls}. */
+        @Override
+        default CostClass cost() {
+            return CostClass.POINT;
+        }
 
         /** See {@link Read#label}. */
         String label();

@@ -33,6 +33,8 @@ public final class Router {
             Map.entry("/v1/accounts/*/transactions/count", HistoryLengthRoute::parse),
             Map.entry("/v1/accounts/*/assets", AssetsRoute::parse),
             Map.entry("/v1/accounts/*/balances", TokenBalancesRoute::parse),
+            Map.entry("/v1/accounts/*/holdings", HoldingsRoute::parse),
+            Map.entry("/v1/tokens/*", TokenRoute::parse),
             Map.entry("/v1/transfers", TransfersRoute::parse),
             Map.entry("/v1/logs", LogsRoute::parse),
             Map.entry("/v1/stream", Router::stream),

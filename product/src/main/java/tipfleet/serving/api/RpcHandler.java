@@ -7,9 +7,6 @@ public interface RpcHandler {
     /** The position of a request whose result may come in parts. */
     String IN_PARTS = "parts";
 
-    /** The position of a batch that asks strangers' contracts for small values. One that fails returns nothing, and a long result is cut. */
-    String SMALL_VALUES = "values";
-
     /**
      * Begins the position of a batch in which some calls for blocks need only their names. A number in hex follows, with a bit for each call.
      * Release 0.7.0 ignores it, and gives the whole blocks.

@@ -17,6 +17,15 @@ public sealed interface RpcStep {
     /** Makes a REST query of the replicas. The function is as for {@link Ask}. */
     record Get(String target, BiFunction<@Nullable BlockName, Answer, RpcStep> then) implements RpcStep {}
 
+    /**
+     * Answers the client in the name of the last reply's block, by calls of tokens' contracts. Only a gateway with an upstream node can.
+     *
+     * @param block where the calls run, which is on that tip's chain
+     * @param found what the function gets, with a body of its own. It counts toward the memory of requests that wait for the node
+     * @param answer runs on a thread that may wait
+     */
+    record CallTokens(BlockName block, Answer found, BiFunction<Answer, Tokens, Answer> answer) implements RpcStep {}
+
     /** Makes a request whose reply is the client's answer, or a part of it. */
     static RpcStep passOn(Bytes body, String position) {
         return new Ask(body, position, (_, reply) -> new Done(reply));

@@ -2,25 +2,31 @@ package tipfleet.serving.etherscan;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
 import tipfleet.serving.api.JsonOut;
 import tipfleet.serving.api.RestAbsence;
 import tipfleet.serving.api.Route;
+import tipfleet.serving.api.RpcStep;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.Absence;
 import tipfleet.serving.query.BlockAtTimeRead;
+import tipfleet.serving.query.BlockName;
 import tipfleet.serving.query.ChainIdRead;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.Lookup;
 import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.ReadLimitException;
 
-/** An action that a replica answers from the tip. */
-record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
-    private static final String SMALLER = "Please select a smaller result dataset: ";
-
+/**
+ * An action that a replica answers from the tip.
+ *
+ * @param listsTokens whether its rows have {@link TokenFields}
+ */
+record ActionQuery<T>(ActionRead<T> read, boolean listsTokens) implements Route.Query<T> {
     @Override
     public Answer answer(ChainView chain, String position, Bodies bodies) {
         if (read.chainId() != null && !isChain(read.chainId(), chain)) {
@@ -40,12 +46,17 @@ record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
                                     : RestAbsence.of(why, chain).message() + searched(why, chain));
             };
         } catch (ReadLimitException e) {
-            return Envelopes.error(SMALLER + e.getMessage());
+            return Envelopes.error(Envelopes.SMALLER + e.getMessage());
         } catch (NumberedPage.BeforeFirstBlockException _) {
             long first = chain.firstHeight();
             return Envelopes.error("History begins at block " + first + "; give startblock=" + first
                     + ", or for logs fromBlock=" + first);
         }
+    }
+
+    @Override
+    public @Nullable BiFunction<@Nullable BlockName, Answer, RpcStep> completion() {
+        return listsTokens ? TokenFields::complete : null;
     }
 
     @Override
@@ -55,7 +66,7 @@ record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
 
     @Override
     public Answer askForLess(Bodies bodies) {
-        return Envelopes.error(SMALLER + OutOfTimeException.MESSAGE);
+        return Envelopes.error(Envelopes.SMALLER + OutOfTimeException.MESSAGE);
     }
 
     private static String searched(Absence why, ChainView chain) {

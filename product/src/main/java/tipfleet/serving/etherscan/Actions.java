@@ -6,6 +6,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.TokenCall;
 import tipfleet.serving.query.AccountRead;
 import tipfleet.serving.query.AccountsRead;
 import tipfleet.serving.query.BlockAtTimeRead;
@@ -28,9 +30,21 @@ final class Actions {
 
     private Actions() {}
 
-    static ActionRead<?> parse(Form form) {
+    static Route parse(Form form) {
+        String action = (form.text("module") + " " + form.text("action")).toLowerCase(Locale.ROOT);
+        return switch (action) {
+            case "account tokentx" -> tokens(form, TransferKind.TOKEN);
+            case "account tokennfttx" -> tokens(form, TransferKind.ERC721);
+            case "account token1155tx" -> tokens(form, TransferKind.ERC1155);
+            case "account tokenbalance" -> TokenAmount.parse(TokenCall.balance(contract(form), address(form)), form);
+            case "stats tokensupply" -> TokenAmount.parse(TokenCall.Getter.SUPPLY.of(contract(form)), form);
+            default -> new ActionQuery<>(read(action, form), false);
+        };
+    }
+
+    private static ActionRead<?> read(String action, Form form) {
         Long chain = form.chainId();
-        return switch ((form.text("module") + " " + form.text("action")).toLowerCase(Locale.ROOT)) {
+        return switch (action) {
             case "account balance" ->
                 new ActionRead<>(
                         new AccountRead(address(form), form.block("tag", Tag.LATEST)), ActionResults::balance, chain);
@@ -49,9 +63,6 @@ final class Actions {
                                 transfers(form, address(form), null, TransferKind.COIN),
                                 ActionResults::internal,
                                 chain);
-            case "account tokentx" -> tokens(form, TransferKind.TOKEN);
-            case "account tokennfttx" -> tokens(form, TransferKind.ERC721);
-            case "account token1155tx" -> tokens(form, TransferKind.ERC1155);
             case "logs getlogs" ->
                 new ActionRead<>(
                         page(form, new NumberedPage.Events<>(logs(form)), MOST_LOGS), ActionResults::logs, chain);
@@ -72,6 +83,10 @@ final class Actions {
         return form.require("address", Address::parse);
     }
 
+    private static Address contract(Form form) {
+        return form.require("contractaddress", Address::parse);
+    }
+
     private static List<Address> addresses(String text) {
         String[] each = text.split(",", MOST_BALANCES + 1);
         if (each.length > MOST_BALANCES) {
@@ -84,10 +99,11 @@ final class Actions {
         return new TransactionRead(form.require("txhash", Hash::parse));
     }
 
-    private static ActionRead<?> tokens(Form form, TransferKind kind) {
+    private static Route tokens(Form form, TransferKind kind) {
         Address asset = form.get("contractaddress", Address::parse);
         Address account = asset == null || form.has("address") ? address(form) : null;
-        return new ActionRead<>(transfers(form, account, asset, kind), ActionResults::tokens, form.chainId());
+        return new ActionQuery<>(
+                new ActionRead<>(transfers(form, account, asset, kind), ActionResults::tokens, form.chainId()), true);
     }
 
     private static NumberedPage<AssetTransfer> transfers(

@@ -9,6 +9,7 @@ import tipfleet.serving.api.Status;
 /** The three shapes of a reply. Only a true empty list has the status 0 and an array, so nothing else can pass for one. */
 final class Envelopes {
     static final String OK = "{\"status\":\"1\",\"message\":\"OK\",\"result\":";
+    static final String SMALLER = "Please select a smaller result dataset: ";
 
     private Envelopes() {}
 

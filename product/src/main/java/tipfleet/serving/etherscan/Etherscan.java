@@ -29,7 +29,7 @@ public final class Etherscan {
         }
         try {
             Form form = new Form(target, body);
-            return form.text("module").equals("proxy") ? ProxyCall.parse(form) : new ActionQuery<>(Actions.parse(form));
+            return form.text("module").equals("proxy") ? ProxyCall.parse(form) : Actions.parse(form);
         } catch (IllegalArgumentException e) {
             return new Mistake(String.valueOf(e.getMessage()));
         }
@@ -39,11 +39,6 @@ public final class Etherscan {
         @Override
         public RpcStep firstStep() {
             return new RpcStep.Done(Envelopes.error(message));
-        }
-
-        @Override
-        public Bytes calls() {
-            return Bytes.EMPTY;
         }
 
         @Override

@@ -1,7 +1,6 @@
 package tipfleet.serving.etherscan;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.RpcStep;
-import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -65,23 +63,7 @@ record ProxyCall(Bytes calls, @Nullable Long chainId) implements Route.Translate
 
     @Override
     public RpcStep firstStep() {
-        RpcStep call = RpcStep.passOn(calls, RpcHandler.IN_PARTS);
-        if (chainId == null) {
-            return call;
-        }
-        String wanted = Quantity.format(chainId);
-        byte[] question =
-                "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_chainId\"}".getBytes(StandardCharsets.US_ASCII);
-        return new RpcStep.Ask(
-                Bytes.wrap(question),
-                "",
-                (_, reply) -> JsonMapper.shared()
-                                .readTree(reply.copy().body().array())
-                                .path("result")
-                                .asString("")
-                                .equals(wanted)
-                        ? call
-                        : new RpcStep.Done(Envelopes.otherChain()));
+        return ChainCheck.before(RpcStep.passOn(calls, RpcHandler.IN_PARTS), chainId);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tipfleet.serving.upstream;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -48,16 +49,17 @@ enum CallFailure {
     /** The error to give the client. Empty if the node's may be its own trouble. */
     static Optional<JsonNode> inFixedWords(JsonNode error) {
         String said = error.path("message").stringValue("");
-        String data = error.path("data").stringValue("");
+        // Some providers wrap the node's own error.
+        String data = error.path("data").stringValue(error.at("/data/data").stringValue(""));
         if (said.equals(UpstreamNode.TOO_LARGE_MESSAGE)) {
             return Optional.of(error);
         } else if (error.path("code").intValue(0) == REVERTED) {
-            return Optional.of(reverted(data));
+            return Optional.of(reverted(REVERTED, said, data));
         }
         return Stream.of(values())
                 .filter(failure -> failure.begins(said) || failure.begins(data))
                 .findFirst()
-                .map(failure -> failure == REVERT ? revertWithoutItsCode(said, data) : error(FAILED, failure.message))
+                .map(failure -> failure == REVERT ? reverted(FAILED, said, data) : error(FAILED, failure.message))
                 .or(() -> HALTED.matcher(said).matches()
                         ? Optional.of(error(FAILED, "execution halted"))
                         : Optional.empty());
@@ -68,13 +70,14 @@ enum CallFailure {
     }
 
     /** A node that has decoded the contract's reason, and gives no data, keeps its words. */
-    private static JsonNode revertWithoutItsCode(String said, String data) {
-        return said.contains(":") && !data.contains("0x") ? error(FAILED, said) : reverted(data);
-    }
-
-    private static JsonNode reverted(String data) {
-        int hex = data.indexOf("0x");
-        return error(REVERTED, REVERT.message).put("data", hex < 0 ? "0x" : data.substring(hex));
+    private static JsonNode reverted(int code, String said, String data) {
+        int start = data.indexOf("0x");
+        if (start < 0 && said.contains(":")) {
+            return error(code, said);
+        }
+        String hex = start < 0 ? "0x" : data.substring(start).toLowerCase(Locale.ROOT);
+        String reason = RevertReason.of(hex).map(text -> ": " + text).orElse("");
+        return error(REVERTED, REVERT.message + reason).put("data", hex);
     }
 
     private static ObjectNode error(int code, String message) {

@@ -2,6 +2,7 @@ package tipfleet.serving.upstream;
 
 import java.net.InetAddress;
 import tipfleet.runtime.net.FairBudget;
+import tipfleet.serving.admission.RefusalException;
 
 /** Weighs what one request that waits for the node keeps, against the memory that all of them share. Any thread may use it. */
 final class RequestMemory implements AutoCloseable {
@@ -29,6 +30,13 @@ final class RequestMemory implements AutoCloseable {
     /** Whether there is room for so many bytes of replies. */
     boolean tryKeep(int bytes) {
         return holding.tryAdd((long) COPIES * bytes);
+    }
+
+    /** The same, but it refuses the request if there is none. */
+    void keep(int bytes) {
+        if (!tryKeep(bytes)) {
+            throw new RefusalException(Upstream.BUSY);
+        }
     }
 
     void forget(int bytes) {

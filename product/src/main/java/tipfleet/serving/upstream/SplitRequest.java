@@ -43,7 +43,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class SplitRequest {
     private static final JsonMapper JSON = JsonMapper.shared();
-    private static final int CALLS_AT_ONCE = 8;
     private static final int MAX_NODE_BYTES = 2 * UpstreamNode.MAX_REPLY_BYTES;
     private static final int INVALID_PARAMS = -32602;
     private static final int NOT_FOUND = -32001;
@@ -70,12 +69,14 @@ final class SplitRequest {
     @SuppressWarnings("ArrayRecordComponent") // It is only written out.
     private record Done(Step step, byte @Nullable [] rendered, int keptBytes, boolean ofTip) {}
 
+    private final UpstreamMethods methods;
     private final boolean batch;
     private final List<Step> steps = new ArrayList<>();
     private final ArrayNode forReplicas = JSON.createArrayNode();
     private final Map<JsonNode, Integer> blockLookUps = new HashMap<>();
 
-    SplitRequest(Request request) {
+    SplitRequest(Request request, UpstreamMethods methods) {
+        this.methods = methods;
         batch = request.batch();
         request.entries().forEach(this::plan);
         // Only a lone call's result may be of any size, so the client's batch must not shrink to one (P1).
@@ -106,7 +107,8 @@ final class SplitRequest {
         // A sender's transactions must reach the node in the order of their nonces.
         steps.stream()
                 .gather(Gatherers.mapConcurrent(
-                        sends ? 1 : CALLS_AT_ONCE, step -> keep(step, run(step, local, calls, !sends), memory, !sends)))
+                        sends ? 1 : NodeCalls.AT_ONCE,
+                        step -> keep(step, run(step, local, calls, !sends), memory, !sends)))
                 .forEachOrdered(body::add);
         return body.finish();
     }
@@ -134,7 +136,9 @@ final class SplitRequest {
     }
 
     private static boolean isSend(Step step) {
-        return step.entry() instanceof Call call && call.method().equals(UpstreamMethods.SEND);
+        return step.destination() == Destination.PASSED
+                && step.entry() instanceof Call call
+                && UpstreamMethods.sends(call.method());
     }
 
     private static CallOutcome refusal(Refused refused) {
@@ -150,7 +154,7 @@ final class SplitRequest {
             steps.add(new Step(entry, Destination.LOCAL, null));
             return;
         }
-        Destination destination = UpstreamMethods.of(call.method(), call.params());
+        Destination destination = methods.of(call.method(), call.params());
         if (destination == Destination.PASSED) {
             steps.add(new Step(call, destination, null));
         } else if (call.isNotification()) {

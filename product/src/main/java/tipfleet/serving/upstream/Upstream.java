@@ -26,6 +26,7 @@ import tipfleet.serving.answer.RequestTrace.Wait;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.api.RpcStep;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.rpc.Request;
 import tipfleet.serving.upstream.SplitRequest.Merged;
@@ -42,11 +43,13 @@ public final class Upstream implements AutoCloseable {
     static final Refused BUSY = new Refused("upstream", "too many requests wait for the upstream node; retry");
 
     private final UpstreamNode node;
+    private final UpstreamMethods methods;
     private final FairBudget slots = new FairBudget(MAX_REQUESTS);
     private final FairBudget keptBytes = new FairBudget(MAX_KEPT_BYTES);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public Upstream(URI url) {
+    public Upstream(URI url, UpstreamMethods methods) {
+        this.methods = methods;
         node = new UpstreamNode(url);
     }
 
@@ -72,12 +75,8 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public void answer(Call call, Recipient recipient) {
-            boolean fromClient = call.position().isEmpty()
-                    || call.position().equals(RpcHandler.IN_PARTS)
-                    || call.position().equals(RpcHandler.SMALL_VALUES);
-            if (call.isRpc()
-                    && fromClient
-                    && UpstreamMethods.mayNeedNode(call.body().array())) {
+            boolean fromClient = call.position().isEmpty() || call.position().equals(RpcHandler.IN_PARTS);
+            if (call.isRpc() && fromClient && methods.mayNeedNode(call.body().array())) {
                 threads.execute(() -> onLoop(outcome(call, recipient)));
             } else {
                 replicas.answer(call, recipient);
@@ -85,8 +84,27 @@ public final class Upstream implements AutoCloseable {
         }
 
         @Override
+        public boolean hasNode() {
+            return true;
+        }
+
+        @Override
+        public void callTokens(Call call, TipName tip, RpcStep.CallTokens step, Recipient recipient) {
+            call.trace().waitsFor(Wait.UPSTREAM);
+            threads.execute(() -> onLoop(withRoom(call, recipient, () -> recipient.refused(BUSY), memory -> {
+                int foundBytes = step.found().body().remaining();
+                memory.keep(foundBytes);
+                var tokens =
+                        new NodeTokens(nodeCalls(call, recipient), step.block(), tip.block(), memory, call.trace());
+                Answer answer = step.answer().apply(step.found(), tokens);
+                memory.keep(Math.max(0, answer.body().remaining() - foundBytes));
+                return () -> recipient.answered(tokens.areOfBlock() ? tip : null, answer);
+            })));
+        }
+
+        @Override
         public boolean mayWaitForNode(byte[] body) {
-            return UpstreamMethods.mayWaitForNode(body);
+            return methods.mayWaitForNode(body);
         }
 
         @Override
@@ -96,7 +114,7 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public boolean maySend(byte[] body) {
-            return new String(body, ISO_8859_1).contains(UpstreamMethods.SEND);
+            return methods.maySend(body);
         }
 
         @Override
@@ -131,15 +149,15 @@ public final class Upstream implements AutoCloseable {
 
         /** Does the waiting, and returns what is left for the loop to do. */
         private Runnable outcome(Call call, Recipient recipient) {
-            SplitRequest request = new SplitRequest(Request.parse(call.body().array()));
+            SplitRequest request = new SplitRequest(Request.parse(call.body().array()), methods);
             int nodeCalls = request.count(Destination.PINNED) + request.count(Destination.PASSED);
             boolean needsNode = nodeCalls > 0;
             // A node that hangs must not take away what the replicas can answer.
             Runnable without = needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
-            if (!(needsNode || request.count(Destination.LOCAL_OR_POOL) > 0) || !slots.tryTake(call.client(), 1)) {
+            if (!needsNode && request.count(Destination.LOCAL_OR_POOL) == 0) {
                 return without;
             }
-            try (RequestMemory memory = new RequestMemory(keptBytes, call.client())) {
+            return withRoom(call, recipient, without, memory -> {
                 if (!memory.tryKeepParsed(call.body().array())) {
                     return without;
                 }
@@ -147,14 +165,24 @@ public final class Upstream implements AutoCloseable {
                 call.trace().waitsFor(Wait.UPSTREAM);
                 Merged merged = request.answer(
                         (batch, position) -> post(call.innerRpc(batch, position), recipient, memory),
-                        new NodeCalls(
-                                node,
-                                call.client(),
-                                recipient::isWaiting,
-                                call.position().equals(RpcHandler.SMALL_VALUES)),
+                        nodeCalls(call, recipient),
                         memory);
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
+            });
+        }
+
+        private NodeCalls nodeCalls(Call call, Recipient recipient) {
+            return new NodeCalls(node, call.client(), recipient::isWaiting);
+        }
+
+        /** Does the work in one of the slots, or gives {@code without} if the client may have none. */
+        private Runnable withRoom(Call call, Recipient recipient, Runnable without, Work work) {
+            if (!slots.tryTake(call.client(), 1)) {
+                return without;
+            }
+            try (RequestMemory memory = new RequestMemory(keptBytes, call.client())) {
+                return work.run(memory);
             } catch (RefusalException e) {
                 return () -> recipient.refused(e.refused);
             } catch (UnwantedTipException e) {
@@ -183,6 +211,11 @@ public final class Upstream implements AutoCloseable {
         private void onLoop(Runnable task) {
             Loops.offer(loop, Lifecycle.orCrash(task));
         }
+    }
+
+    /** Waits for the node, and returns what is left for the loop to do. */
+    private interface Work {
+        Runnable run(RequestMemory memory) throws InterruptedException;
     }
 
     /** The client does not {@link Recipient#takes take} the replicas' tip. */

@@ -3,14 +3,17 @@ package tipfleet.serving.upstream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.serving.rpc.PinnedMethods;
 import tools.jackson.databind.JsonNode;
 
-/** Who answers which call. Only these methods reach the node, so its debug and admin APIs stay its own. */
-final class UpstreamMethods {
+/** Who answers which call. Only these methods and the operator's reach the node, so its debug and admin APIs stay its own. */
+public final class UpstreamMethods {
     static final String SEND = "eth_sendRawTransaction";
 
     private static final String PENDING = "pending";
@@ -30,9 +33,7 @@ final class UpstreamMethods {
             "eth_blobBaseFee",
             "eth_feeHistory");
 
-    private static final List<String> TELLTALES = Stream.of(PINNED.keySet(), PASSED, Set.of(PENDING, BY_HASH))
-            .flatMap(Set::stream)
-            .toList();
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9]+_\\w+");
 
     enum Destination {
         /** The replicas answer it, or say that there is no such method. */
@@ -45,24 +46,56 @@ final class UpstreamMethods {
         PASSED
     }
 
-    private UpstreamMethods() {}
+    private final Set<String> passed;
+    private final List<String> telltales;
+
+    /**
+     * @param more the operator's methods to pass on
+     * @throws IllegalArgumentException if one is no method's name, or passing it on would take it from the tip
+     */
+    public UpstreamMethods(List<String> more) {
+        for (String method : more) {
+            if (!NAME.matcher(method).matches()) {
+                throw new IllegalArgumentException(
+                        "'" + method + "' is not the whole name of a method, such as eth_simulateV1");
+            } else if (PinnedMethods.isAnsweredFromTip(method)) {
+                throw new IllegalArgumentException(
+                        method + " is answered from the tip, and cannot be passed to the upstream node");
+            }
+        }
+        passed = Stream.concat(PASSED.stream(), more.stream()).collect(Collectors.toUnmodifiableSet());
+        telltales = Stream.of(PINNED.keySet(), passed, Set.of(PENDING, BY_HASH))
+                .flatMap(Set::stream)
+                .toList();
+    }
+
+    /** Whether a passed method may send a transaction, so that its client must never be told to retry once the node may have it. */
+    static boolean sends(String method) {
+        return method.toLowerCase(Locale.ROOT).contains("send");
+    }
+
+    /** False if no call in the body sends a transaction. */
+    boolean maySend(byte[] body) {
+        String text = new String(body, ISO_8859_1);
+        return passed.stream().anyMatch(method -> sends(method) && text.contains(method));
+    }
 
     /** False if no call in the body needs the node. It parses nothing, so an event loop can afford it. */
-    static boolean mayNeedNode(byte[] body) {
+    boolean mayNeedNode(byte[] body) {
         String text = new String(body, ISO_8859_1);
-        return TELLTALES.stream().anyMatch(text::contains);
+        return telltales.stream().anyMatch(text::contains);
     }
 
     /** The same, but for look-ups of transactions. The replicas answer most of those, and the node's pool gets only a second. */
-    static boolean mayWaitForNode(byte[] body) {
+    boolean mayWaitForNode(byte[] body) {
         String text = new String(body, ISO_8859_1);
-        return TELLTALES.stream().anyMatch(word -> !word.equals(BY_HASH) && text.contains(word));
+        return telltales.stream().anyMatch(word -> !word.equals(BY_HASH) && text.contains(word));
     }
 
-    static Destination of(String method, JsonNode params) {
+    Destination of(String method, JsonNode params) {
         Integer place = PINNED.getOrDefault(method, LOCAL_UNLESS_PENDING.get(method));
         boolean pending = place != null && params.path(place).stringValue("").equals(PENDING);
-        if (pending || PASSED.contains(method)) {
+        if (pending || passed.contains(method)) {
             return Destination.PASSED;
         }
         if (PINNED.containsKey(method)) {

@@ -166,7 +166,8 @@ public final class Bill implements RequestTrace {
             shownCost = switch (call.route()) {
                 case Route.Rpc rpc
                 when rpc.call() == null -> RpcCost.of(call.body().array());
-                case Route.Translated _ -> RpcCost.of(call.body().array());
+                case Route.Translated _
+                when !call.body().isEmpty() -> RpcCost.of(call.body().array());
                 default -> call.cost().units;
             };
         }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.TestServer;
@@ -176,22 +175,6 @@ class AtTest {
     }
 
     @Test
-    void callsWhoseBlockHasGoneMeanwhileGiveTheReplicasNewVerdict() {
-        RpcStep.Done rendered = new RpcStep.Done(answer(Status.OK, "{}"));
-        var check = (RpcStep.Get) CallsAt.of(name(A8), new RpcStep.Ask(Bytes.EMPTY, "", (_, _) -> rendered));
-        var calls = (RpcStep.Ask) check.then().apply(name(A9), answer(Status.OK, "{}"));
-        Answer results = answer(Status.OK, "[{\"result\":\"0x\"}]");
-        Answer conflict = answer(Status.CONFLICT, "{}");
-
-        assertThat(calls.then().apply(new BlockName(23, A9.hash()), results)).isEqualTo(rendered);
-        for (RpcStep step : List.of(
-                calls.then().apply(new BlockName(24, A9.hash()), results),
-                calls.then().apply(name(B9), answer(Status.OK, "[{\"error\":{\"code\":-32001}}]")))) {
-            assertThat(((RpcStep.Get) step).then().apply(name(B9), conflict)).isEqualTo(new RpcStep.Done(conflict));
-        }
-    }
-
-    @Test
     void aLargeAnswerIsFinishedAfterItsBlockHasGrownTooOld() throws IOException {
         Block[] chain = Sample.longChain(1, 20);
         chain[1] = Sample.block(8, 0xa8, A7.hash(), 20_000, 0);
@@ -264,10 +247,6 @@ class AtTest {
     private static String ask(String target, ChainView chain) {
         var query = (Route.Query<?>) Router.route(HttpMethod.GET, target);
         return UTF_8.decode(query.answer(chain, "", new Bodies()).body()).toString();
-    }
-
-    private static Answer answer(Status status, String body) {
-        return new Answer(status, UTF_8.encode(body));
     }
 
     private static Response get(TestGateway gateway, String target) throws IOException {

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.hedge.Hedging;
@@ -25,6 +26,7 @@ import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.TrustedProxies;
 import tipfleet.serving.http.Wire;
+import tipfleet.serving.upstream.Upstream;
 import tipfleet.serving.usage.ClientQuotas;
 import tipfleet.serving.usage.SlowLog;
 import tipfleet.serving.websocket.WebSocketUpgrade;
@@ -60,10 +62,16 @@ public final class TestGateway implements AutoCloseable, TipProofs {
 
     /** With no replicas, it waits for a roster. */
     public TestGateway(int threads, Network network, Supplier<TipId> tip, Endpoint... replicas) {
-        this(threads, network, false, tip, replicas);
+        this(threads, network, false, (_, fleet) -> fleet, tip, replicas);
     }
 
-    private TestGateway(int threads, Network network, boolean serveLost, Supplier<TipId> tip, Endpoint... replicas) {
+    private TestGateway(
+            int threads,
+            Network network,
+            boolean serveLost,
+            BiFunction<EventLoop, Backend, Backend> front,
+            Supplier<TipId> tip,
+            Endpoint... replicas) {
         this.tip = tip;
         loops = Transport.eventLoops("test-gateway", threads);
         hub = (threads == 1 ? loops : Transport.eventLoops("test-hub", 1)).next();
@@ -77,7 +85,7 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 serveLost,
                 TrustedProxies.parse(List.of("127.0.0.8/30")));
         var extensions = new Gateway.Extensions(
-                (_, fleet) -> byOurClock(fleet),
+                (loop, fleet) -> front.apply(loop, byOurClock(fleet)),
                 List.of(new WebSocketUpgrade()),
                 quotas,
                 new SlowLog(Duration.ZERO, slowLines::add));
@@ -93,10 +101,20 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     }
 
     public static TestGateway inFrontOf(TestServer replica, boolean serveLost) {
+        return inFrontOf(replica, serveLost, (_, fleet) -> fleet);
+    }
+
+    public static TestGateway inFrontOf(TestServer replica, Upstream node) {
+        return inFrontOf(replica, false, (loop, fleet) -> node.inFrontOf(fleet, loop));
+    }
+
+    private static TestGateway inFrontOf(
+            TestServer replica, boolean serveLost, BiFunction<EventLoop, Backend, Backend> backend) {
         TestGateway front = new TestGateway(
                 1,
                 TestServer.NETWORK,
                 serveLost,
+                backend,
                 () -> TipId.of(1, replica.gate.tip()),
                 new Endpoint("127.0.0.1", replica.server.port()));
         front.awaitReady(1);

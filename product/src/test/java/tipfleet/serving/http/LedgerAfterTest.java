@@ -33,6 +33,7 @@ import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.BlockName;
 import tipfleet.serving.upstream.Upstream;
+import tipfleet.serving.upstream.UpstreamMethods;
 import tools.jackson.databind.node.IntNode;
 
 /** The backend's chain has every block up to its tip, and time passes only when the test says so. */
@@ -147,7 +148,7 @@ class LedgerAfterTest implements Backend {
                 [{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"},{"jsonrpc":"2.0","id":2,"method":"eth_gasPrice"}]""".getBytes(UTF_8);
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try (ScriptedServer node = new ScriptedServer((_, _) -> IntNode.valueOf(atTheNode.incrementAndGet()));
-                Upstream upstream = new Upstream(node.url())) {
+                Upstream upstream = new Upstream(node.url(), new UpstreamMethods(List.of()))) {
             EventLoop loop = loops.next();
             Backend front = upstream.inFrontOf(this, loop);
             order = new LedgerAfter(front, loop);

@@ -41,7 +41,7 @@ class SplitRequestTest {
 
     private final AtomicInteger calls = new AtomicInteger();
     private final FairBudget budget = new FairBudget(6 << 20);
-    private boolean smallValues;
+    private final UpstreamMethods methods = new UpstreamMethods(List.of("eth_simulateV1", "eth_sendBundle"));
     private TipName named;
     private ReplicaReplies fromReplicas;
 
@@ -207,7 +207,7 @@ class SplitRequestTest {
     void theReplicasGetALoneCallOnlyIfTheClientSentOne(String form, int expected) throws InterruptedException {
         String call = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_getTransactionByHash\",\"params\":[]}";
         SplitRequest request =
-                new SplitRequest(Request.parse(form.formatted(call).getBytes(UTF_8)));
+                new SplitRequest(Request.parse(form.formatted(call).getBytes(UTF_8)), methods);
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
             request.answer(
                     (batch, _) -> {
@@ -329,43 +329,6 @@ class SplitRequestTest {
         assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32003);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"invalid opcode: INVALID", "EVM error InvalidJump", "out of gas", "stack underflow (0 <=> 1)"})
-    void aTokenThatFailsHasReturnedNothing(String failure) throws InterruptedException {
-        smallValues = true;
-        failCalls(-32000, failure);
-
-        assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).isEqualTo("0x");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "daily request limit reached",
-                "see the instructions",
-                "index out of bounds",
-                "Out of funds: top up your plan",
-                "not activated: confirm your key",
-                "EVM error: database"
-            })
-    void aProvidersOwnErrorIsNoFailureOfTheToken(String error) throws InterruptedException {
-        smallValues = true;
-        failCalls(-32003, error);
-
-        assertThat(answer(1, "eth_call", "{}").at("/0/error/message").asString(""))
-                .isEqualTo(error);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"131072, 2050", "3000000, 2"})
-    void aTokensLongResultIsCut(int digits, int kept) throws InterruptedException {
-        smallValues = true;
-        server.script = (method, _) -> method.equals("eth_call") ? JSON.valueToTree("0x" + "0".repeat(digits)) : RESULT;
-
-        assertThat(answer(1, "eth_call", "{}").at("/0/result").asString("")).hasSize(kept);
-    }
-
     @Test
     void aResultFromAnvilNamesNoBlockThoughNothingShowsAnEdit() throws InterruptedException {
         server.script = (method, _) -> method.equals("web3_clientVersion") ? JSON.valueToTree("anvil/v1.7.1") : RESULT;
@@ -474,7 +437,7 @@ class SplitRequestTest {
     void whateverIsGivenAsABlockHashIsLookedUpAsOne(String name) {
         String call = "{'jsonrpc':'2.0','id':1,'method':'eth_call','params':[{},{'blockHash':'%s'}]}".formatted(name);
         SplitRequest request =
-                new SplitRequest(Request.parse(call.replace('\'', '"').getBytes(UTF_8)));
+                new SplitRequest(Request.parse(call.replace('\'', '"').getBytes(UTF_8)), methods);
         SplitRequest.Replicas echo = (batch, position) -> {
             throw new IllegalStateException(position + new String(batch, UTF_8));
         };
@@ -487,10 +450,34 @@ class SplitRequestTest {
 
     @Test
     void aLookUpOfATransactionDoesNotCountAsWaitingForTheNode() {
-        assertThat(UpstreamMethods.mayWaitForNode("eth_getTransactionByHash".getBytes(UTF_8)))
+        assertThat(methods.mayWaitForNode("eth_getTransactionByHash".getBytes(UTF_8)))
                 .isFalse();
-        assertThat(UpstreamMethods.mayWaitForNode("eth_gasPrice".getBytes(UTF_8)))
-                .isTrue();
+        assertThat(methods.mayWaitForNode("eth_gasPrice".getBytes(UTF_8))).isTrue();
+    }
+
+    @Test
+    void onlyTheMethodsThatTheOperatorListsArePassedOn() throws InterruptedException {
+        assertThat(answer(1, "eth_simulateV1", "{}").at("/0/result")).isEqualTo(RESULT);
+        assertThat(named).isNull();
+        assertThat(methods.mayNeedNode("eth_simulateV1".getBytes(UTF_8))).isTrue();
+        assertThat(answer(1, "eth_simulateV1x", "{}").at("/0/result").isNull()).isTrue();
+    }
+
+    @Test
+    void aListedMethodThatSendsIsNeverRefusedOnceTheNodeMayHaveIt() throws InterruptedException {
+        server.status = () -> 502;
+
+        assertThat(answer(1, "eth_sendBundle", "{}").at("/0/error/code").intValue())
+                .isEqualTo(-32603);
+        assertThatThrownBy(() -> answer(1, "eth_simulateV1", "{}")).isInstanceOf(RefusalException.class);
+        assertThat(methods.maySend("eth_sendBundle".getBytes(UTF_8))).isTrue();
+        assertThat(methods.maySend("eth_simulateV1".getBytes(UTF_8))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "debug_*", "eth_call", "eth_getLogs", "eth_blockNumber", "eth_subscribe"})
+    void noListCanTakeAMethodFromTheTipOrNameSeveralAtOnce(String method) {
+        assertThatThrownBy(() -> new UpstreamMethods(List.of(method))).isInstanceOf(IllegalArgumentException.class);
     }
 
     private void failCalls(int code, String message) {
@@ -521,12 +508,12 @@ class SplitRequestTest {
         boolean pinned = method.equals("eth_call") || method.equals("eth_getProof");
         byte[] local = (pinned ? "{\"result\":\"0x9\"}" : "{\"result\":null}").getBytes(UTF_8);
         try (RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress())) {
-            SplitRequest.Merged merged = new SplitRequest(request)
+            SplitRequest.Merged merged = new SplitRequest(request, methods)
                     .answer(
                             (_, _) -> fromReplicas != null
                                     ? fromReplicas
                                     : new ReplicaReplies(TIP, Collections.nCopies(count, local)),
-                            new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true, smallValues),
+                            new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
                             memory);
             named = merged.tip();
             return JSON.readTree(merged.body());
