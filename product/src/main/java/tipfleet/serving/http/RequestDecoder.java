@@ -193,7 +193,8 @@ final class RequestDecoder extends HttpRequestDecoder {
         boolean stream = route instanceof Route.Stream;
         boolean modern = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
         boolean last = stream || !modern || !HttpUtil.isKeepAlive(request);
-        String known = headers.get(HttpHeaderNames.IF_NONE_MATCH);
+        // A tag names only the tip, and the client's copy may be the answer to another body.
+        String known = request.method().equals(HttpMethod.POST) ? null : headers.get(HttpHeaderNames.IF_NONE_MATCH);
 
         boolean headOnly = request.method().equals(HttpMethod.HEAD);
         return new ParsedRequest(

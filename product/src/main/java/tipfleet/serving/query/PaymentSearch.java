@@ -42,14 +42,21 @@ public final class PaymentSearch {
         listed = new HashSet<>(accounts.listed());
     }
 
-    /** Searches a block of the tip's chain from its start. An old one may be only in the archive, where a few histories cost less to read. */
+    /**
+     * Searches a block of the tip's chain from its start. An old one may be only in the archive, where the first pages of a few histories
+     * cost less to read. If those do not cover it, the block is searched, so a part never ends before it is full.
+     */
     Part inBlock(BlockHeader block) {
         long height = block.height();
-        return readsHistories(height) && block.transactionCount() > TRANSACTIONS_A_SEARCH * accounts.size()
-                ? new MergedHistories(chain, listed, height - 1, height, this::paymentsOf)
-                        .read(() -> false)
-                        .getLast()
-                : inBlock(block, 0);
+        if (readsHistories(height) && block.transactionCount() > TRANSACTIONS_A_SEARCH * accounts.size()) {
+            Part part = new MergedHistories(chain, listed, height - 1, height, this::paymentsOf)
+                    .read(() -> true)
+                    .getLast();
+            if (part.endsBlock()) {
+                return part;
+            }
+        }
+        return inBlock(block, 0);
     }
 
     /** Searches one block from that transaction on. The block may be an abandoned one. */

@@ -208,6 +208,38 @@ class WatchTest {
     }
 
     @Test
+    void postFindsAnOldBlocksPaymentBehindManyTransactionsThatPayNothing() throws IOException {
+        Set<Address> accounts = Set.of(account(WatchedLedger.ACCOUNTS));
+        Block old = ledger.paying(account(WatchedLedger.ACCOUNTS), 1_100);
+        Block next = old;
+        for (int i = 0; i < 20; i++) {
+            next = ledger.after(next, 0, 0);
+        }
+        moveTo(next);
+
+        Wire.Response answer =
+                gateway.send(Wire.post("/v1/blocks/" + old.hash() + "/payments", WatchedLedger.body(accounts)));
+
+        assertThat(answer.json().at("/data/items").toString()).isEqualTo(ledger.expected(old, accounts));
+    }
+
+    @Test
+    void postIsAnsweredInFullThoughItHasTheTagOfAnEarlierPost() throws IOException {
+        moveTo(ledger.after(null, 200, 3));
+        String target = "/v1/blocks/" + tip.hash() + "/payments";
+        String body = WatchedLedger.body(Set.of(account(1)));
+        String tag = gateway.send(Wire.post(target, WatchedLedger.body(Set.of())))
+                .headers()
+                .get("ETag");
+
+        Wire.Response answer = gateway.send(
+                Wire.request("POST", target, "If-None-Match: " + tag, "Content-Length: " + body.length()) + body);
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.json().at("/data/items").toString()).isEqualTo(ledger.expected(tip, Set.of(account(1))));
+    }
+
+    @Test
     void mistakesGet400AndTheMessageNamesTheField() throws IOException {
         String one = "account=" + account(1);
         String tooMany = WatchedLedger.query(accounts(IntStream.range(0, 101)));

@@ -77,6 +77,24 @@ public final class WatchedLedger {
         for (int index = 0; index < transactions; index++) {
             all.add(transaction(new Hash(random.nextLong(), serial, 0, index), index, mostTransfers, hasMember, made));
         }
+        return add(parent, all, hasMember, made);
+    }
+
+    /** A first block in which the account is called so many times with no value, and is then paid. */
+    public Block paying(Address account, int callsBefore) {
+        List<Transaction> all = new ArrayList<>();
+        for (int index = 0; index <= callsBefore; index++) {
+            Hash hash = new Hash(random.nextLong(), 0, 0, index);
+            Amount value = Amount.of(index < callsBefore ? 0 : 1);
+            all.add(new Transaction(
+                    hash, TOKEN, account, value, Amount.ZERO, 0, true, Bytes.EMPTY, Bytes.EMPTY, List.of()));
+        }
+        String place = ",'transactionHash':'" + all.getLast().hash() + "','index':" + callsBefore + ",'position':null";
+        return add(null, all, false, List.of(item("'payment','asset':null", TOKEN, account, 1, place)));
+    }
+
+    private Block add(Block parent, List<Transaction> all, boolean hasMember, List<Item> made) {
+        int serial = blocks.size() + 1;
         Block block = new Block(
                 parent == null ? 5 : parent.height() + 1,
                 new Hash(random.nextLong(), 0, 0, serial),
