@@ -8,7 +8,9 @@ package tipfleet.storage.archive;
  * that it answers faster than that. The other works as TCP's window does: it falls with each throttled request, and rises with each answer.
  *
  * <p>A store that is full only gets slower with more reads, and calls that are slow are sent again. So while reads overflow the limit, the
- * first number allows only one and a half times the time that the store took when it was calm. It is pure, and one thread may use it.
+ * first number allows only one and a half times what a read would take with no queue in the store. Such a queue delays every read, so it is
+ * measured by the rise of the median. Hosts that stand still now and then raise only the mean, and fewer reads would not help with those.
+ * It is pure, and one thread may use it.
  */
 final class ReadLimit {
     private static final double QUEUE_SECONDS = 0.3;
@@ -28,7 +30,7 @@ final class ReadLimit {
     /** Once nothing has been throttled for so long, the window also doubles each second, so that it reopens without load too. */
     private static final long QUIET_NANOS = 1_000_000_000;
 
-    private static final double FULL_TIMES_CALM = 1.5;
+    private static final double FULL_TIMES_UNQUEUED = 1.5;
 
     /** The time of a read is averaged over so many. */
     private static final int AVERAGED = 64;
@@ -36,13 +38,14 @@ final class ReadLimit {
     /** The share of throttled requests is averaged over so many. */
     private static final int SHARE_AVERAGED = 512;
 
-    /** The calm time follows a rise this slowly, so that the start of an overload hardly moves it. */
+    /** The calm median follows a rise this slowly, so that the start of an overload hardly moves it. */
     private static final double RISING_SECONDS = 60;
 
     private double answeredPerSecond;
     private double readSeconds;
+    private double medianSeconds;
     private double throttledShare;
-    private double calmSeconds = QUEUE_SECONDS;
+    private double calmMedianSeconds = QUEUE_SECONDS;
     private boolean full;
     private double window = MOST;
     private long agedNanos;
@@ -57,9 +60,9 @@ final class ReadLimit {
         return answeredPerSecond * nanos / 1e9;
     }
 
-    /** Whether more than stray requests are throttled, or reads take over twice as long as when the store was calm. */
+    /** Whether more than stray requests are throttled, or reads take over twice as long as they would with no queue in the store. */
     boolean isStrained() {
-        return throttledShare > GAIN_BY_AN_ANSWER / 2 || readSeconds > 2 * calmSeconds;
+        return throttledShare > GAIN_BY_AN_ANSWER / 2 || readSeconds > 2 * unqueuedSeconds();
     }
 
     /** Says whether more reads come than the store answers. */
@@ -71,10 +74,10 @@ final class ReadLimit {
     void age(long nowNanos) {
         answeredPerSecond *= Math.exp((agedNanos - nowNanos) / 1e9);
         // A store that is slow with the fewest reads is slow for reasons of its own.
-        boolean follows = readSeconds < calmSeconds || placesForItsSpeed() == LEAST;
+        boolean follows = medianSeconds < calmMedianSeconds || placesForItsSpeed() == LEAST;
         if (readSeconds > 0 && (follows || !full)) {
             double kept = Math.exp((agedNanos - nowNanos) / 1e9 / (follows ? 1 : RISING_SECONDS));
-            calmSeconds = readSeconds + (calmSeconds - readSeconds) * kept;
+            calmMedianSeconds = medianSeconds + (calmMedianSeconds - medianSeconds) * kept;
         }
         if (window < MOST && nowNanos > quietFromNanos) {
             window = Math.min(MOST, window * Math.pow(2, (nowNanos - Math.max(agedNanos, quietFromNanos)) / 1e9));
@@ -83,7 +86,14 @@ final class ReadLimit {
     }
 
     void answered(long tookNanos) {
-        readSeconds += (Math.min(tookNanos / 1e9, 2 * QUEUE_SECONDS) - readSeconds) / (readSeconds == 0 ? 1 : AVERAGED);
+        double seconds = Math.min(tookNanos / 1e9, 2 * QUEUE_SECONDS);
+        if (readSeconds == 0) {
+            readSeconds = seconds;
+            medianSeconds = seconds;
+        }
+        readSeconds += (seconds - readSeconds) / AVERAGED;
+        // Equal steps up and down come to rest at the median.
+        medianSeconds = Math.max(0, medianSeconds + Math.signum(seconds - medianSeconds) * readSeconds / AVERAGED);
         answeredPerSecond++;
         throttledShare -= throttledShare / SHARE_AVERAGED;
         window = Math.min(MOST, window + GAIN_BY_AN_ANSWER + GAIN_BY_A_WINDOW / window);
@@ -95,8 +105,13 @@ final class ReadLimit {
         quietFromNanos = agedNanos + QUIET_NANOS;
     }
 
+    /** The mean time of a read, less the store's queue. */
+    private double unqueuedSeconds() {
+        return Math.max(calmMedianSeconds, readSeconds - Math.max(0, medianSeconds - calmMedianSeconds));
+    }
+
     private double placesForItsSpeed() {
-        return placesFor(full ? Math.min(QUEUE_SECONDS, FULL_TIMES_CALM * calmSeconds) : QUEUE_SECONDS);
+        return placesFor(full ? Math.min(QUEUE_SECONDS, FULL_TIMES_UNQUEUED * unqueuedSeconds()) : QUEUE_SECONDS);
     }
 
     private double placesFor(double seconds) {

@@ -113,6 +113,24 @@ class ReadScheduleTest {
     }
 
     @Test
+    void aStoreThatWasFullForAMomentIsNotHeldFullByHostsThatStandStillNowAndThen() {
+        bucket.hiccups = 0.02;
+        Load reads = bucket.new Load(List.of(node), WALLET, 1000, 1, 1, 1);
+        bucket.runFor(5 * SECOND);
+
+        reads.perSecond = 2500;
+        bucket.hiccups = 0.25;
+        bucket.servedPerSecond = 1500;
+        bucket.runFor(2 * SECOND);
+        assertThat(reads.failed).isPositive();
+        bucket.servedPerSecond = Double.MAX_VALUE;
+        bucket.runFor(4 * SECOND);
+
+        bucket.measure(3 * SECOND, reads);
+        assertThat(reads.failedShare()).isZero();
+    }
+
+    @Test
     void aStoreThatFailsEveryRequestGetsFewMoreThanWereAsked() {
         bucket.strayErrors = 1;
         Load reads = bucket.new Load(List.of(node), WALLET, 500, 1, 1);

@@ -39,6 +39,9 @@ final class SimulatedBucket {
     /** The share of requests that take 5 s. */
     double stalls;
 
+    /** The share of requests that meet a host which stands still, for up to 300 ms. */
+    double hiccups;
+
     long requests;
     int underWay;
 
@@ -267,6 +270,7 @@ final class SimulatedBucket {
         long wait = random.nextDouble() < stalls
                 ? 5 * SECOND
                 : (long) (medianNanos * Math.exp(spread * random.nextGaussian()));
+        wait += hiccups > 0 && random.nextDouble() < hiccups ? random.nextLong(300 * MILLI) : 0;
         busyUntilNanos = Math.max(now, busyUntilNanos) + (long) (SECOND / servedPerSecond);
         after(refused ? wait / 2 : busyUntilNanos - now + wait, () -> {
             underWay--;
