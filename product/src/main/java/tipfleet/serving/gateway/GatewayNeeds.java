@@ -3,7 +3,6 @@ package tipfleet.serving.gateway;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import tipfleet.protocol.shard.Owners;
@@ -45,9 +45,20 @@ final class GatewayNeeds implements Meeter {
     private final NeedMeeter meeter;
     private final Counter met;
 
+    /** Takes the needs and findings of one of the hub's turns to one of those loops, with one wake-up. */
+    private final Executor offHub;
+
     GatewayNeeds(GatewayArchive archive, Hub hub, PrometheusRegistry registry) {
         searches = new OwnerSearches(hub.loop(), hub.ownerLinks(), hub.budget());
         owners = hub::owners;
+        Executor batches = HandOff.toAnyOf(hub.loop(), Transport::archiveLoop);
+        offHub = task -> {
+            if (hub.loop().inEventLoop()) {
+                batches.execute(task);
+            } else {
+                task.run();
+            }
+        };
         LongAdder reads = new LongAdder();
         meeter = NeedMeeter.ofGateway(archive, cacheBytes(), reads);
         met = Counter.builder()
@@ -81,11 +92,10 @@ final class GatewayNeeds implements Meeter {
     public CompletableFuture<ByteBuffer> meet(
             byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
         CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
-        EventLoop loop = Transport.archiveLoop();
-        loop.execute(() -> {
+        offHub.execute(() -> {
             try {
                 List<Need> needs = NeedFrames.readNeeds(Unpooled.wrappedBuffer(encoded));
-                var round = meeter.meet(needs, new KeepersFor(replicaId, false, loop), client, deadlineNanos);
+                var round = meeter.meet(needs, new KeepersFor(replicaId, false), client, deadlineNanos);
                 var _ = result.whenComplete((_, _) -> round.cancel(false));
                 var _ = round.thenAccept(supplies -> result.complete(finish(needs, supplies)));
             } catch (RuntimeException malformed) {
@@ -127,10 +137,8 @@ final class GatewayNeeds implements Meeter {
     private final class KeepersFor implements Keepers {
         private final String asker;
         private final boolean withAsker;
-        private final EventLoop loop;
 
-        KeepersFor(String asker, boolean withAsker, EventLoop loop) {
-            this.loop = loop;
+        KeepersFor(String asker, boolean withAsker) {
             this.asker = asker;
             this.withAsker = withAsker;
         }
@@ -153,12 +161,12 @@ final class GatewayNeeds implements Meeter {
 
         @Override
         public Keepers withAsker() {
-            return new KeepersFor(asker, true, loop);
+            return new KeepersFor(asker, true);
         }
 
         @Override
         public CompletableFuture<Findings> ask(List<String> replicas, Search search) {
-            return searches.ask(replicas, asker, search).thenApplyAsync(found -> found, loop);
+            return searches.ask(replicas, asker, search).thenApplyAsync(found -> found, offHub);
         }
 
         private List<String> addAll(List<String> replicas, List<String> into) {

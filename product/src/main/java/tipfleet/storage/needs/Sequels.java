@@ -1,10 +1,7 @@
 package tipfleet.storage.needs;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.EOFException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
@@ -39,19 +38,17 @@ final class Sequels {
     /** More than a usual page of a history has. */
     private static final int MOST_FOLLOWED = 128;
 
+    /** A power of two. */
     private static final int CACHED_HEADERS = 8192;
-    private static final Duration CACHED_FOR = Duration.ofMinutes(10);
 
-    /** A base's name has a hash of its blocks, so this means one block whatever the fleet has rewound or restored. */
-    private record Place(SortedRun base, long height) {}
+    /** A base's name has a hash of its blocks, so a height in it means one block whatever the fleet has rewound or restored. */
+    private record Cached(SortedRun base, Settled header) {}
 
     private final ArchiveReads archive;
     private final BlockRanges blocks;
-    private final Cache<Place, Settled> headers = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumSize(CACHED_HEADERS)
-            .expireAfterWrite(CACHED_FOR)
-            .build();
+
+    /** By height. Most old headers are asked for once, so a cache that kept count of them would cost more than it saves. */
+    private final AtomicReferenceArray<@Nullable Cached> headers = new AtomicReferenceArray<>(CACHED_HEADERS);
 
     Sequels(ArchiveReads archive, BlockRanges blocks) {
         this.archive = archive;
@@ -76,22 +73,24 @@ final class Sequels {
     }
 
     private CompletableFuture<Optional<Settled>> header(long height, Sequel sequel, int branch, OpenRound round) {
-        Place place = new Place(sequel.headers(), height);
-        Settled cached = headers.getIfPresent(place);
-        if (cached != null) {
-            return CompletableFuture.completedFuture(Optional.of(cached));
+        SortedRun base = sequel.headers();
+        int slot = (int) (height & (CACHED_HEADERS - 1));
+        Cached cached = headers.get(slot);
+        if (cached != null
+                && cached.header().block().height() == height
+                && cached.base().equals(base)) {
+            return CompletableFuture.completedFuture(Optional.of(cached.header()));
         }
         RunKey key = RunKey.ofHeight(sequel.shards(), height);
         Search search = new Search(Indexes.BLOCKS, key, ScanRange.down(height, height, 1), branch);
-        return round.ask(round.keepers.withAsker().holders(place.base().kind(), key.point()), search)
+        return round.ask(round.keepers.withAsker().holders(base.kind(), key.point()), search)
                 .thenCompose(found -> found.complete(search)
                         ? CompletableFuture.completedFuture(found.entries())
-                        : archive.head(place.base(), sequel.shards(), search, round)
-                                .thenApply(Head::newest))
+                        : archive.head(base, sequel.shards(), search, round).thenApply(Head::newest))
                 .thenApply(found -> {
                     Settled header = Objects.requireNonNull(
                             SettledRecord.decode(found.getFirst().value().array()));
-                    headers.put(place, header);
+                    headers.set(slot, new Cached(base, header));
                     return Optional.of(header);
                 })
                 .exceptionally(_ -> Optional.empty());
