@@ -82,8 +82,7 @@ public record ImportPlan(
         boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
         selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
         if (!caughtUp && !logGap && unapplied.size() < MAX_BACKLOG) {
-            selectPushed(chain, wanted, limits);
-            selectNextToSettle(chain, needed, wanted);
+            selectUnsettled(chain, wanted, limits);
         }
 
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
@@ -172,24 +171,18 @@ public record ImportPlan(
         }
     }
 
-    /** New blocks are pushed to a replica that is behind too. If it dropped them, it would have to outrun the ledger. */
-    private static void selectPushed(Chain chain, Selection wanted, Limits limits) {
-        chain.headBranch().stream()
+    /**
+     * A replica that is behind takes the unsettled blocks too, the newest first. New ones are pushed to it anyway, and may take it several
+     * tips to receive. If it dropped them, it would have to outrun the ledger.
+     */
+    private static void selectUnsettled(Chain chain, Selection wanted, Limits limits) {
+        Stream<Registered> pushed = chain.headBranch().stream()
                 .filter(entry -> entry.order() >= chain.tipOrder())
-                .limit(limits.blocksAhead())
+                .limit(limits.blocksAhead());
+        Stream.concat(pushed, chain.tipBranch().reversed().stream())
                 .map(Registered::block)
                 .takeWhile(wanted::fits)
-                .forEach(wanted::add);
-    }
-
-    /** Each new tip settles another block. A replica that fetched those only then would stay just behind, and never begin on the rest. */
-    private static void selectNextToSettle(Chain chain, List<Settled> unapplied, Selection wanted) {
-        if (unapplied.stream().allMatch(entry -> wanted.blocks.contains(entry.block()))) {
-            chain.tipBranch().stream()
-                    .map(Registered::block)
-                    .takeWhile(wanted::fits)
-                    .forEach(wanted::add);
-        }
+                .forEachOrdered(wanted::add);
     }
 
     private static Holdings holdings(Chain chain, StoreContents contents, Set<BlockInfo> files, boolean complete) {

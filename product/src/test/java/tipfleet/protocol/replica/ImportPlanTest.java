@@ -162,6 +162,19 @@ class ImportPlanTest {
     }
 
     @Test
+    void replicaThatIsFarBehindGoesOnWithAPushedBlockAfterTheTipHasPassedIt() {
+        BlockInfo pushed = null;
+        for (int i = 0; i < 10; i++) {
+            pushed = chain.serve(chain.add(pushed));
+        }
+        assertThat(plan().fetch()).contains(pushed);
+
+        chain.serve(chain.add(pushed));
+
+        assertThat(plan().fetch()).contains(pushed);
+    }
+
+    @Test
     void importsWaitForABacklogOfMerges() {
         List<BlockInfo> files = new ArrayList<>();
         BlockInfo block = null;
