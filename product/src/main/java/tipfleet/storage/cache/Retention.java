@@ -38,7 +38,7 @@ import tipfleet.storage.run.SortedRun;
  * </ol>
  */
 public final class Retention {
-    private static final int HEADERS = 0;
+    public static final int HEADERS = 0;
     public static final int EVERYONE = 1;
     public static final int FIRST_OWNER = 2;
     public static final int SPARE = Integer.MAX_VALUE;

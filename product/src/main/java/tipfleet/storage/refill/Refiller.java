@@ -79,6 +79,7 @@ public final class Refiller {
     private Duties plannedFor = Duties.UNKNOWN;
     private volatile long missingBytes;
     private volatile boolean lacksShare;
+    private int lastEssentialTier = Retention.EVERYONE;
     private long unlistedBytes;
 
     /** How many parts of each run have each tier. Runs can have millions of parts in all, so each is counted once. */
@@ -124,11 +125,11 @@ public final class Refiller {
         return lacksShare;
     }
 
-    /** Whether parts that every replica keeps are next, or have not been planned for yet. */
+    /** Whether parts that it needs before it serves are next, or have not been planned for yet. */
     public boolean lacksEssentials(Catalog catalog) {
         return basis == null
                 || !basis.catalog().equals(catalog)
-                || (!toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.EVERYONE);
+                || (!toDownload.isEmpty() && toDownload.getFirst().tier() <= lastEssentialTier);
     }
 
     /** {@code searched} says whether queries have been reading the archive. */
@@ -147,6 +148,12 @@ public final class Refiller {
             plannedFor = duties;
             plan(catalog);
         }
+        lacksShare = plannedBytes() > local.bytes()
+                && !toDownload.isEmpty()
+                && toDownload.getFirst().tier() != Retention.SPARE;
+        // Its keys' calls then go to the other owners, so it needs its time more for blocks than for balances.
+        boolean othersAnswer = duties.isShared() && !duties.isActive() && (duties.othersServe() || pace.isAmongMany());
+        lastEssentialTier = lacksShare && othersAnswer ? Retention.HEADERS : Retention.EVERYONE;
         boolean firstCopy = !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;
         Need need = !firstCopy ? Need.FURTHER_COPY : searched ? Need.SEARCHED : Need.FIRST_COPY;
         pressure.refillUrgent = need == Need.SEARCHED;
@@ -154,9 +161,6 @@ public final class Refiller {
         pace.update(plannedBytes(), Headroom.spareBytesPerSecond(), awaited ? Need.ESSENTIAL : need);
         List<Part> batch = nextBatch(duties);
         missingBytes = plannedBytes();
-        lacksShare = missingBytes > local.bytes()
-                && !toDownload.isEmpty()
-                && toDownload.getFirst().tier() != Retention.SPARE;
         if (missingBytes == 0 && duties.isActive()) {
             pace.setAmongMany(false);
         }
@@ -171,7 +175,7 @@ public final class Refiller {
         while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
             boolean isPaced = duties.isActive() || pace.isAmongMany();
             if ((isPaced && bytes > pace.batchBytes())
-                    || (!duties.isActive() && toDownload.getFirst().tier() > Retention.EVERYONE)) {
+                    || (!duties.isActive() && toDownload.getFirst().tier() > lastEssentialTier)) {
                 break;
             }
             Wanted next = toDownload.removeFirst();

@@ -26,6 +26,7 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 import tipfleet.storage.disk.Eviction;
+import tipfleet.storage.duty.Duties;
 import tipfleet.storage.run.HeightRange;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
@@ -117,6 +118,34 @@ class SharedHistoryTest {
             assertThat(fleet.uncovered("replica-0")).isPositive();
             assertThat(bytesIn(fleet.data("replica-0")))
                     .isLessThanOrEqualTo(fleet.stores.get("replica-0").usage().usedBytes() - 4_000_000);
+        }
+    }
+
+    @Test
+    void aWipedReplicaFetchesOnlyHeadersBeforeItServesWhileOtherOwnersAnswer() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 9, 9, ROOMY)) {
+            fleet.grow(30);
+            fleet.rest();
+            fleet.wipe("replica-0");
+            BlockStore store = fleet.stores.get("replica-0");
+            List<String> all = fleet.owners().replicas();
+            store.assign(new Duties("replica-0", fleet.owners(), all.subList(1, all.size())));
+
+            fleet.round();
+
+            assertThat(store.inventory().warming()).isFalse();
+            assertThat(store.lacksShare()).isTrue();
+            try (Stream<Path> files = Files.walk(fleet.data("replica-0"))) {
+                assertThat(files.map(Path::toString))
+                        .anyMatch(name -> name.contains("BLOCKS"))
+                        .noneMatch(name -> name.contains("BALANCES"));
+            }
+
+            store.assign(new Duties("replica-0", fleet.owners(), all));
+            fleet.rest();
+
+            assertThat(store.lacksShare()).isFalse();
+            assertThat(fleet.uncovered("replica-0")).isZero();
         }
     }
 
