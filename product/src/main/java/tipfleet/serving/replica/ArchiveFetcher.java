@@ -82,6 +82,11 @@ final class ArchiveFetcher {
         }
     }
 
+    /** Says that peers are sending old blocks, though perhaps none is whole yet. */
+    void peersSupply(long now) {
+        suppliedNanos = now;
+    }
+
     /** For those of the wanted blocks that a rewind has brought. They begin in the archive, so peers get no head start. */
     void wantAtOnce(List<BlockInfo> wanted, long now) {
         triedNanos.values().removeIf(tried -> now - tried >= RETRY.toNanos());

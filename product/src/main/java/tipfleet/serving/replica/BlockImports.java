@@ -143,6 +143,9 @@ final class BlockImports {
                 roles::isOptional,
                 block -> live.contains(block)
                         && (tip == null || isNear(block, tip.block().height()) || !served.contains(block)));
+        if (fetcher.peersKeepBusy()) {
+            archiveFetcher.peersSupply(clock.getAsLong());
+        }
         archiveFetcher.want(
                 missing.stream()
                         .filter(block -> served.contains(block) || !live.contains(block) || planned.isCrossing())
@@ -168,12 +171,14 @@ final class BlockImports {
         }
     }
 
-    /** An abandoned block that no peer supplies is passed over, and stays owed: it must not stop the final chain. */
+    /** An abandoned block that no peer supplies, or that waits behind other downloads, is passed over and stays owed: it must not stop the final chain. */
     private List<Settled> ready(List<Settled> applicable, StoreContents contents) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : applicable) {
             boolean needless = entry.abandoned()
-                    && (contents.remembered().wasGivenUp(entry.sequence()) || fetcher.overdue(entry.block()));
+                    && (contents.remembered().wasGivenUp(entry.sequence())
+                            || fetcher.overdue(entry.block())
+                            || fetcher.peersKeepBusy());
             if (!needless && !contents.files().contains(entry.block())) {
                 break;
             }

@@ -39,6 +39,9 @@ final class Fetcher {
     /** An old block that no peer supplies gives its turn to the next after this long. */
     static final Duration TURN = Duration.ofSeconds(3);
 
+    /** Peers that send this much of old blocks within a turn are keeping a small machine busy. More downloads would only compete with theirs. */
+    private static final long BUSY_BYTES_A_TURN = 20_000_000;
+
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
     /** After the archive has failed to supply a block in the peers' place, they have so long, since their link may be slow. */
@@ -58,8 +61,23 @@ final class Fetcher {
     interface Peers {
         CompletableFuture<Void> fetch(BlockInfo block, Path file, boolean live);
 
+        /** As {@link Relay#oldBytes}. */
+        default long oldBytes() {
+            return 0;
+        }
+
         static Peers of(Relay relay) {
-            return (block, file, live) -> live ? relay.fetch(block, file) : relay.fetchOld(block, file);
+            return new Peers() {
+                @Override
+                public CompletableFuture<Void> fetch(BlockInfo block, Path file, boolean live) {
+                    return live ? relay.fetch(block, file) : relay.fetchOld(block, file);
+                }
+
+                @Override
+                public long oldBytes() {
+                    return relay.oldBytes();
+                }
+            };
         }
     }
 
@@ -79,6 +97,9 @@ final class Fetcher {
 
     private final ArchiveFirst archiveFirst;
     private long pausedUntilNanos;
+    private long countedOldBytes;
+    private long countedNanos;
+    private boolean peersKeepBusy;
     private @Nullable String trouble;
 
     Fetcher(BlockStore store, Peers peers, ImportStalls stalls, ImportThreads threads, LongSupplier clock) {
@@ -90,6 +111,7 @@ final class Fetcher {
         roomMaker = new RoomMaker(store, threads, clock);
         archiveFirst = new ArchiveFirst(this::fromArchiveAlone, clock);
         pausedUntilNanos = clock.getAsLong();
+        countedNanos = pausedUntilNanos;
     }
 
     void sourcesChanged(Sources sources) {
@@ -98,6 +120,7 @@ final class Fetcher {
 
     /** Makes the running downloads match the wanted blocks, which are in order of urgency. */
     void want(List<BlockInfo> wanted, Predicate<BlockInfo> optional, Predicate<BlockInfo> live) {
+        countOldBytes();
         SequencedSet<BlockInfo> chosen = new LinkedHashSet<>();
         int old = 0;
         for (BlockInfo block : wanted) {
@@ -157,6 +180,11 @@ final class Fetcher {
         return stored;
     }
 
+    /** Whether old blocks have lately come from peers at a good rate, even if none of them is whole yet. */
+    boolean peersKeepBusy() {
+        return peersKeepBusy;
+    }
+
     /** Whether peers have been asked for this block for a while, in vain. */
     boolean overdue(BlockInfo block) {
         Download download = running.get(block.hash());
@@ -189,9 +217,19 @@ final class Fetcher {
         return clock.getAsLong() - download.startNanos() > time.toNanos();
     }
 
+    private void countOldBytes() {
+        long bytes = peers.oldBytes();
+        boolean enough = bytes - countedOldBytes >= BUSY_BYTES_A_TURN;
+        if (enough || clock.getAsLong() - countedNanos > TURN.toNanos()) {
+            peersKeepBusy = enough;
+            countedOldBytes = bytes;
+            countedNanos = clock.getAsLong();
+        }
+    }
+
     private boolean hasTurnForOld() {
         long inTurn = running.values().stream()
-                .filter(download -> !download.live() && !hasRun(download, TURN))
+                .filter(download -> !download.live() && (peersKeepBusy || !hasRun(download, TURN)))
                 .count();
         return inTurn < OLD_BLOCKS_AT_ONCE;
     }

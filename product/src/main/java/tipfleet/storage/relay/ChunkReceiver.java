@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ final class ChunkReceiver {
     private final RelayMetrics metrics;
     private long liveChunkNanos = System.nanoTime();
     private long oldChunkNanos = liveChunkNanos;
+    private final LongAdder oldChunks = new LongAdder();
 
     /** @param downloads a view of those under way, by digest */
     ChunkReceiver(
@@ -47,6 +49,11 @@ final class ChunkReceiver {
     /** The same for an old block. */
     long oldChunkNanos() {
         return oldChunkNanos;
+    }
+
+    /** How many chunks of old blocks have been written. Any thread may ask. */
+    long oldChunks() {
+        return oldChunks.sum();
     }
 
     /** Gives a new download what was pushed before it began. */
@@ -158,6 +165,7 @@ final class ChunkReceiver {
             liveChunkNanos = download.newsNanos;
         } else {
             oldChunkNanos = download.newsNanos;
+            oldChunks.increment();
         }
         scheduler.held(share.digest, chunk);
         uploads.gained(share, chunk);

@@ -96,6 +96,11 @@ final class Downloads implements Connection.Handler {
         admit(download);
     }
 
+    /** Any thread may ask. */
+    long oldChunks() {
+        return receiver.oldChunks();
+    }
+
     void close() {
         closed = true;
         links.close();

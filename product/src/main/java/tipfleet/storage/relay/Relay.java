@@ -81,6 +81,11 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
 
+    /** About how many bytes {@link #fetchOld} has received in all, counting blocks that are not yet whole. */
+    public long oldBytes() {
+        return downloads.oldChunks() * ChunkDigests.CHUNK_BYTES;
+    }
+
     /** Pushes a chunk of a new block down the trees, in any order. The bytes must not change afterwards. */
     public void push(Hash block, int chunk, Hash digest, ByteBuffer bytes, Deltas deltas) {
         Optional<byte[]> delta = deltas.of(chunk, bytes);

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +89,36 @@ class FetcherTest {
         assertThat(fetcher.overdue(block(1000)))
                 .as("peers have been asked for it")
                 .isTrue();
+    }
+
+    @Test
+    void noMoreOldBlocksAreBegunWhileThoseUnderWayKeepTheReplicaBusy() {
+        List<BlockInfo> asked = new ArrayList<>();
+        AtomicLong received = new AtomicLong();
+        Fetcher.Peers peers = new Fetcher.Peers() {
+            @Override
+            public CompletableFuture<Void> fetch(BlockInfo block, Path file, boolean live) {
+                asked.add(block);
+                return new CompletableFuture<>();
+            }
+
+            @Override
+            public long oldBytes() {
+                return received.get();
+            }
+        };
+        fetcher = new Fetcher(store, peers, stalls, threads, () -> nowNanos);
+        List<BlockInfo> wanted =
+                LongStream.range(0, 32).mapToObj(FetcherTest::block).toList();
+
+        for (int turn = 0; turn < 3; turn++) {
+            takeTurn(wanted);
+            received.addAndGet(turn < 2 ? 50_000_000 : 0);
+        }
+        assertThat(asked).isEqualTo(wanted.subList(0, 8));
+
+        takeTurn(wanted);
+        assertThat(asked).isEqualTo(wanted.subList(0, 16));
     }
 
     @Test
