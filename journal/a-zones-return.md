@@ -51,6 +51,22 @@ On one machine, 14 replicas shared four cores, with 6 MB blocks and no queries, 
 | 26 s | 2.7 s; 517 MB | 2.7 s; 482 MB |
 | 44 s | 8.7 s; 767 MB | 7.8 s; 523 MB |
 
+## Empty disks on real hosts
+
+The first three changes, and the fetching of unsettled blocks, then ran on 45 real replicas at the peak, on very noisy hosts. No request failed in either return.
+After a pause of 50 s, the zone held the newest block after 17 s (half) and 27 s (all), and the p99 did not rise beyond its first second. That is slower than the 10 to 12 s of an earlier run on quieter hosts, so it shows no gain in time.
+
+**With empty disks, none served in 80 s.** Sealing was 84 entries behind, so each needed about 100 blocks. A new process there takes in 30 to 50 MB/s with a full core, and most of that was wasted:
+
+| Waste | How we know | Change |
+| --- | --- | --- |
+| It received and forwarded every new block, and kept none. It wanted only blocks from the tip on, and the tip passed each before it was whole | 0 to 4 pushed blocks were completed, of 38 | It goes on with all unsettled blocks, the newest first |
+| It fetched 1.2 GB of balances and hashes first | Its runs at the end | While other owners answer, it needs only the headers |
+| No block was whole within 3 s, so it began eight more, and after 4 s fetched from the archive too. The next catalog then made the unfinished ones needless | 16 downloads were open, and the count of settled blocks stood still for 35 s | Chunks count as progress. An abandoned block no longer holds up those behind it meanwhile |
+
+These have run only on one machine, where seven wiped replicas served after 17 to 23 s, with 3 MB blocks. They cannot meet 30 s on such hosts while sealing is that late: 2 GB of blocks take 50 s or more.
+That needs prompt sealing, or a replica that holds an old block by its index alone, as it does an offloaded one.
+
 ## Options that we left
 
 | Option | Why not |
