@@ -32,7 +32,7 @@ public record AssetsRead(Address address, Paging paging, boolean kinds) implemen
 
     private static final int USUAL_SEARCH_BYTES = 512 << 10;
 
-    /** @param kind null unless it was asked for */
+    /** A token. Its kind is null unless it was asked for. */
     public record Asset(Address address, @Nullable TransferKind kind) {}
 
     /** Its index is its rank among all the account's tokens, which later blocks do not change. */
