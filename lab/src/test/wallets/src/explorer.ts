@@ -93,6 +93,25 @@ async function checkRest(): Promise<void> {
       { asset: coin.address, balance: String(coins), symbol: "CØIN", decimals: 18 },
     ],
   );
+  assert.deepEqual(answered(await rest.GET("/v1/accounts/{address}/holdings", { params: { path } })).items, [
+    { asset: items.address, kind: "erc1155", balance: null, symbol: null, decimals: null },
+    {
+      asset: art.address,
+      kind: "erc721",
+      balance: String(chain.lines("erc721").length),
+      symbol: "ART",
+      decimals: null,
+    },
+    { asset: coin.address, kind: "token", balance: String(coins), symbol: "CØIN", decimals: 18 },
+  ]);
+  const supply = String(await chain.node.readContract({ ...coin, functionName: "totalSupply" }));
+  assert.deepEqual(answered(await rest.GET("/v1/tokens/{address}", { params: { path: { address: coin.address } } })), {
+    address: coin.address,
+    name: "Coin",
+    symbol: "CØIN",
+    decimals: 18,
+    supply,
+  });
 }
 
 async function checkLogs(): Promise<void> {
@@ -137,6 +156,12 @@ async function checkEtherscanLists(): Promise<void> {
   assert.deepEqual(
     (await account.tokentx(OWNER)).result?.map((t) => line(t.hash, "token", t.contractAddress, t.from, t.to, t.value)),
     chain.lines("token"),
+  );
+  const [row] = (await account.tokentx(OWNER, coin.address)).result ?? [];
+  assert.deepEqual([row?.tokenName, row?.tokenSymbol, row?.tokenDecimal], ["Coin", "CØIN", "18"]);
+  assert.equal(
+    (await account.tokenbalance(FRIEND, "", coin.address)).result,
+    String(await chain.node.readContract({ ...coin, functionName: "balanceOf", args: [FRIEND] })),
   );
   assert.deepEqual(
     (await account.tokennfttx(FRIEND)).result?.map((t) =>
