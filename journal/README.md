@@ -146,6 +146,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Catching up](catching-up.md) | 50 million accounts load in a 512 MB heap. Small blocks go at about 300 a second, short of the 1,000 that was wanted. |
 | [An upstream node](upstream-node.md) | A gateway names the tip to the node by its hash, so `eth_call` keeps P1 and P2. |
 | [One query layer](query-layer.md) | Protocols parse and render typed reads, so a small JSON-RPC call is routed, cached and counted as REST is. |
+| [Tokens' names and amounts](tokens.md) | One query of the replicas, then contracts' calls at its block, and the answer names that query's tip. |
 | [One page from one block](one-page-from-one-block.md) | `at=` reads the tip's snapshot up to a height, so any replica can answer for the 16 newest blocks, whatever it has sealed. |
 | [Every route, in every way of asking](every-route.md) | Equal subscriptions share their turns, so a port takes as many WebSockets as connections. |
 | [Indexes for an explorer](explorer-indexes.md) | One entry for each key and block names the transactions that have a log or transfer, so a search costs about what its results do. |

@@ -31,6 +31,7 @@ The count then takes the run's sum, and subtracts the blocks above `at`.
 
 The gateway first asks the replicas for `/v1/tip?at=`, and passes on any error. It then runs the calls by the block's hash. Their answer names a later tip, so if the block has grown too old or been abandoned
 by then, it asks the replicas again. One batch with `eth_getBlockByHash` would save a round trip, but carries 7 MB of hashes for a full block.
+The routes for [tokens](tokens.md) later replaced that second check: the answer now names the first query's tip.
 
 ## Measured
 

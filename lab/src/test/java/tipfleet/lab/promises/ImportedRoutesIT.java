@@ -61,6 +61,7 @@ class ImportedRoutesIT {
             /v1/logs?address=TOKEN&order=asc
             /api?module=account&action=balance&address=ACCOUNT
             /api?module=account&action=txlist&startblock=1&address=ACCOUNT&page=1&offset=50
+            /v1/accounts/ACCOUNT/assets?kinds=true&order=asc
             /api?module=account&action=tokentx&startblock=1&address=ACCOUNT&page=1&offset=50
             /api?module=logs&action=getLogs&address=TOKEN&fromBlock=HEIGHT&page=1&offset=50
             /api?module=block&action=getblocknobytime&timestamp=TIME&closest=before
