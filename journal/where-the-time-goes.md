@@ -198,3 +198,7 @@ The runs above stopped at 1,350, and only real hosts have the cost of packets an
 
 With smaller cells, rationed frames, fewer needs, blocks scanned as they settle and returning replicas that feed each other, do 45 replicas carry a zone's loss and both kinds of return against a real bucket's habits, with a tenth of the hosts slow?
 No run on real hosts has had those habits, slow hosts or empty disks, and the fixes for the return were made from counters alone.
+
+## The question after those fixes
+
+That run lost two gateways to a bug, took a full store for granted, and never brought its empty replicas back. With those three mended from its counters, does the same plan pass? Nine gateways and six clients replace six and three, so that one starved host is a smaller part of each.
