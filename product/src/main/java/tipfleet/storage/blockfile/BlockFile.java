@@ -114,8 +114,24 @@ public final class BlockFile {
 
     /** The position of the transaction with that index, or the end of the last one for an index past it. */
     public int position(int index) throws IOException {
-        int count = info.header().transactionCount();
-        return new PositionList(frames, Layout.FRAME_BYTES, count + 1).get(Math.clamp(index, 0, count));
+        return positions().get(Math.clamp(index, 0, info.header().transactionCount()));
+    }
+
+    /** The indexes of the transactions at those positions, which must rise. It reads each of them or the list of all, whichever is less. */
+    public BitSet indexesAt(int[] positions) throws IOException {
+        PositionList all = positions();
+        if (positions.length > all.groups()) {
+            return all.placesOf(positions);
+        }
+        BitSet indexes = new BitSet();
+        for (int position : positions) {
+            indexes.set(transaction(position).index());
+        }
+        return indexes;
+    }
+
+    private PositionList positions() {
+        return new PositionList(frames, Layout.FRAME_BYTES, info.header().transactionCount() + 1);
     }
 
     /** The transaction at a position that an index gave. */

@@ -3,6 +3,7 @@ package tipfleet.storage.blockfile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -82,6 +83,30 @@ record PositionList(FrameReader frames, int start, int count) {
                     .forEach(found::add);
         }
         return found;
+    }
+
+    /** How many reads it takes to go through the whole list. */
+    int groups() {
+        return Math.ceilDiv(count, GROUP_POSITIONS);
+    }
+
+    /** Where in the list those positions are. They must rise, and all be in it. */
+    BitSet placesOf(int[] positions) throws IOException {
+        BitSet places = new BitSet(count);
+        int next = 0;
+        for (int number = 0; number < groups() && next < positions.length; number++) {
+            ByteBuffer group = group(number);
+            for (int i = 0; i < GROUP_POSITIONS && next < positions.length; i++) {
+                if (get(group, i) == positions[next]) {
+                    places.set(number * GROUP_POSITIONS + i);
+                    next++;
+                }
+            }
+        }
+        if (next < positions.length) {
+            throw new DamagedFileException("the index names byte " + positions[next] + ", where no transaction begins");
+        }
+        return places;
     }
 
     private ByteBuffer group(int number) throws IOException {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
@@ -88,13 +89,15 @@ final class EventReads {
             }
             BlockIndex index = recent != null ? recent.index() : file.loadIndex();
             BitSet found = new BitSet();
+            IntStream.Builder positions = IntStream.builder();
             for (Address account : accounts) {
                 found.or(events.derivedMentions(account));
                 boolean _ = index.visitHistory(Key.of(account), BlockIndex.END, position -> {
-                    found.set(file.transaction(position).index());
+                    positions.add(position);
                     return true;
                 });
             }
+            found.or(file.indexesAt(positions.build().sorted().distinct().toArray()));
             return found;
         } catch (IOException e) {
             throw files.failed(file.info(), e);

@@ -261,6 +261,32 @@ class BlockFileTest {
                 .hasMessageContaining("format 4");
     }
 
+    /** The first steps give more positions than the list has frames, and the last gives fewer. */
+    @Test
+    void positionsGiveTheirTransactionsIndexesWhetherManyOrFew() throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(640));
+        BlockFile file = new BlockFile(
+                encoded.info(), (position, into) -> encoded.bytes().get((int) position, into));
+        List<EncodedTransaction> all = new ArrayList<>();
+        file.scan(all::add);
+
+        for (int step : List.of(1, 9, 213)) {
+            List<EncodedTransaction> some =
+                    all.stream().filter(each -> each.index() % step == 0).toList();
+
+            assertThat(file
+                            .indexesAt(some.stream()
+                                    .mapToInt(EncodedTransaction::position)
+                                    .toArray())
+                            .stream())
+                    .containsExactlyElementsOf(
+                            some.stream().map(EncodedTransaction::index).toList());
+        }
+        assertThatThrownBy(() -> file.indexesAt(
+                        all.stream().mapToInt(each -> each.position() + 1).toArray()))
+                .isInstanceOf(DamagedFileException.class);
+    }
+
     @Test
     void anotherBlocksFileIsNotMistakenForThisOne() {
         Block block = paymentsBetweenStrangers(3);
