@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.net.Mappers;
@@ -45,6 +46,7 @@ final class Watchers {
         final long firstNanos = System.nanoTime();
         int number;
         long lastNanos;
+        long lastPaidNanos = firstNanos;
         int streams;
         int events;
     }
@@ -172,7 +174,10 @@ final class Watchers {
                     inOrder.get(client.tipsHeard).lastNanos = System.nanoTime();
                     inOrder.get(client.tipsHeard).streams++;
                 }
-                tip.events += client.inPayments ? 1 : 0;
+                if (client.inPayments) {
+                    tip.events++;
+                    tip.lastPaidNanos = System.nanoTime();
+                }
                 client.inPayments = false;
             }
         }
@@ -189,14 +194,20 @@ final class Watchers {
         List<Heard> whole =
                 measured.stream().filter(tip -> tip.streams == streams).toList();
         System.out.printf(
-                "%d of %d tips reached all; streams ended: %s; %.0f had payments at a tip; the last heard after (ms): %s%n",
+                "%d of %d tips reached all; streams ended: %s; %.0f had payments at a tip; the last of them heard after (ms): %s;"
+                        + " the last of the others had the id after: %s%n",
                 whole.size(),
                 measured.size(),
                 ended,
                 whole.stream().mapToInt(tip -> tip.events).average().orElse(0),
-                whole.stream()
-                        .map(tip -> (tip.lastNanos - tip.firstNanos) / 1_000_000)
-                        .sorted()
-                        .toList());
+                millisUntil(whole, tip -> tip.lastPaidNanos),
+                millisUntil(whole, tip -> tip.lastNanos));
+    }
+
+    private static List<Long> millisUntil(List<Heard> tips, ToLongFunction<Heard> nanos) {
+        return tips.stream()
+                .map(tip -> (nanos.applyAsLong(tip) - tip.firstNanos) / 1_000_000)
+                .sorted()
+                .toList();
     }
 }

@@ -28,4 +28,7 @@ public interface RequestTrace {
 
     /** So many of its JSON-RPC calls are about to go to the upstream node. */
     default void callsNode(int calls) {}
+
+    /** So many accounts have been searched for in a stream's turn that it shared with no other. */
+    default void searchedFor(int accounts) {}
 }

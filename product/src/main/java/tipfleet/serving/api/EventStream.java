@@ -29,6 +29,9 @@ public final class EventStream {
     /** So that a turn stays a cheap query, however far behind the client is. */
     static final int MOST_BLOCKS_A_TURN = 128;
 
+    private static final String CONFIRMED = ": confirmed\n\n";
+    private static final ByteBuffer CONFIRMED_BYTES =
+            new JsonOut().raw(CONFIRMED).finish();
     private static final long NO_MARK = -1;
     private static final String NEXT_INDEX = "@";
 
@@ -102,6 +105,11 @@ public final class EventStream {
         return new Answer(Status.OK, new EventStream(at, bodies).turn(route, Position.parse(position), ledgerLost));
     }
 
+    /** Whether a turn's bytes at most say that the stream is alive. */
+    public static boolean saysNothingNew(ByteBuffer bytes) {
+        return !bytes.hasRemaining() || bytes.equals(CONFIRMED_BYTES);
+    }
+
     /** The last event: silence must not pass for a quiet ledger (P3). */
     public static ByteBuffer end(Refused refused, Bodies bodies) {
         return new JsonOut()
@@ -156,7 +164,7 @@ public final class EventStream {
         if (ledgerLost && !midBlock) {
             lost("the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks");
         } else if (out.length() == 0 && !midBlock) {
-            out.raw(": confirmed\n\n");
+            out.raw(CONFIRMED);
         }
         BlockLocator locator = from.locator();
         boolean moved = locator == null

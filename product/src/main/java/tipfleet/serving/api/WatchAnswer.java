@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,9 @@ public final class WatchAnswer {
      */
     public record Share(JsonOut bytes, boolean midEvent) {}
 
+    /** They take about 0.2 ms to read. */
+    private static final int LINES_IN_A_ROW = 256;
+
     private static final String FROM = "\"from\":\"";
     private static final String TO = "\"to\":\"";
     private static final int ADDRESS_CHARS = 2 + 2 * Address.BYTES;
@@ -74,29 +79,44 @@ public final class WatchAnswer {
     private final List<String> items = new ArrayList<>();
     private final Map<Address, List<Integer>> itemsOf = new HashMap<>();
 
-    /** It keeps no reference to the answer's body. */
+    /** A bit for the hash of each account in {@link #itemsOf}. Nearly all of a crowd's accounts are in no item, and this shows it in the cache. */
+    private final BitSet mayHave;
+
+    private final int hashMask;
+    private final Iterator<String> unread;
+    private @Nullable String opening;
+
+    /** It keeps no reference to the answer's body. Nothing else may be asked until {@link #readSome} has finished. */
     public WatchAnswer(Answer answer) {
         Turn turn = Turn.of(answer);
         position = turn.position();
         behind = turn.behind();
         byte[] bytes = new byte[turn.bytes().remaining()];
         turn.bytes().get(bytes);
-        String opening = null;
-        for (String line : new String(bytes, ISO_8859_1).lines().toList()) {
+        unread = new String(bytes, ISO_8859_1).lines().iterator();
+        // An item has some 250 bytes and two accounts, so about one bit in 50 is set.
+        hashMask = Integer.highestOneBit(1 + bytes.length / 2) - 1;
+        mayHave = new BitSet(hashMask + 1);
+    }
+
+    /** Reads a few more lines, and returns whether that was all. */
+    public boolean readSome() {
+        for (int lines = 0; lines < LINES_IN_A_ROW && unread.hasNext(); lines++) {
+            String line = unread.next();
             if (line.startsWith("<")) {
                 opening = line.substring(1);
             } else if (opening == null) {
                 (blocks.isEmpty() ? before : after).append(line).append('\n');
             } else if (line.startsWith(">")) {
-                blocks.add(new Block(opening, items.size(), line.substring(1)));
-                opening = null;
+                endBlock(opening, line.substring(1));
             } else {
                 addItem(line);
             }
         }
-        if (opening != null) {
-            blocks.add(new Block(opening, items.size(), null));
+        if (opening != null && !unread.hasNext()) {
+            endBlock(opening, null);
         }
+        return !unread.hasNext();
     }
 
     /** Writes the lines of one block. */
@@ -114,16 +134,36 @@ public final class WatchAnswer {
         return !blocks.isEmpty() && blocks.getLast().id() != null;
     }
 
-    /** What a watcher of those accounts gets. If its last turn ended inside an event, that block is this turn's first. */
-    public Share shareOf(AccountSet accounts, boolean midEvent) {
-        int[] own = items.isEmpty()
+    public boolean hasFork() {
+        return before.indexOf("event: fork\n") >= 0;
+    }
+
+    /** What a watcher gets that has no item. */
+    public String forAll() {
+        return before.toString() + after;
+    }
+
+    /** Whether any of the accounts has an item. */
+    public boolean names(AccountSet accounts) {
+        for (ByteBuffer in = ByteBuffer.wrap(accounts.packed().array()); in.hasRemaining(); ) {
+            Address account = Address.read(in);
+            if (mayHave.get(account.hashCode() & hashMask) && itemsOf.containsKey(account)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** What a watcher of those accounts gets, after some earlier text. If its last turn ended inside an event, that block is this turn's first. */
+    public Share shareOf(String earlier, AccountSet accounts, boolean midEvent) {
+        int[] own = accounts.size() == 0
                 ? new int[0]
                 : accounts.listed().stream()
                         .flatMap(account -> itemsOf.getOrDefault(account, List.of()).stream())
                         .mapToInt(Integer::intValue)
                         .sorted()
                         .toArray();
-        JsonOut out = new JsonOut().raw(before.toString());
+        JsonOut out = new JsonOut().raw(earlier).raw(before.toString());
         boolean open = midEvent;
         int next = 0;
         for (Block block : blocks) {
@@ -144,12 +184,17 @@ public final class WatchAnswer {
         return new Share(out.raw(after.toString()), open);
     }
 
+    private void endBlock(String begun, @Nullable String id) {
+        blocks.add(new Block(begun, items.size(), id));
+        opening = null;
+    }
+
     private void addItem(String json) {
         for (String member : List.of(FROM, TO)) {
             int start = json.indexOf(member) + member.length();
-            itemsOf.computeIfAbsent(
-                            Address.parse(json.substring(start, start + ADDRESS_CHARS)), _ -> new ArrayList<>(2))
-                    .add(items.size());
+            Address account = Address.parse(json.substring(start, start + ADDRESS_CHARS));
+            mayHave.set(account.hashCode() & hashMask);
+            itemsOf.computeIfAbsent(account, _ -> new ArrayList<>(2)).add(items.size());
         }
         items.add(json);
     }

@@ -242,7 +242,7 @@ final class ClientConnection {
             requests.cancelAll();
             dispatcher.responses.openHead(writer, pending, answer.tip(), answer.gzip() != null);
             if (!pending.request.headOnly()) {
-                open = new OpenResponse(pending.request, answer.gzip());
+                open = new OpenResponse(pending.request, answer.gzip(), pending.watch);
                 if (!open.isEventStream() && !OpenResponse.isChunked(open.request)) {
                     resetOnClose(true);
                 }
@@ -283,6 +283,14 @@ final class ClientConnection {
         if (open != null) {
             open.wake();
             serve();
+        }
+    }
+
+    void tipChanged() {
+        if (open != null && open.watch != null) {
+            open.watch.tipChanged();
+        } else {
+            wake();
         }
     }
 
@@ -358,7 +366,7 @@ final class ClientConnection {
     void forget() {
         listAsIdle(false);
         state = State.ENDED;
-        open = null;
+        closeResponse();
         requests.seal();
         requests.cancelAll();
         writer.forget();
@@ -426,32 +434,32 @@ final class ClientConnection {
         if (bill != null && !bill.admit()) {
             pending.refused(Bill.OVER_QUOTA);
         } else if (after == null || open != null) {
-            answer(call, pending);
+            answer(call, pending, pending);
         } else {
-            dispatcher.ledgerAfter.answer(after, call.client(), call.deadline(), to -> answer(call, to), pending);
+            dispatcher.ledgerAfter.answer(
+                    after, call.client(), call.deadline(), to -> answer(call, pending, to), pending);
         }
     }
 
     /** Null if nobody needs its figures. A proxy is told each request's cost. */
     private @Nullable Bill billFor(PendingRequest pending, Client asker, Call call) {
         Sender sender = pending.request.sender();
-        int weight = isProxy || port.meter.needsBill(sender)
-                ? 1
-                : open == null ? dispatcher.sampler.weightOf(pending.arrivedNanos) : 0;
+        int weight = open == null ? dispatcher.sampler.weightOf(pending.arrivedNanos) : 0;
         Bill.Kind kind = open == null ? Bill.Kind.REQUEST : open.isEventStream() ? Bill.Kind.TURN : Bill.Kind.PART;
-        return weight == 0
-                ? null
-                : port.meter
-                        .open(asker, sender, call, kind, pending.arrivedNanos)
-                        .standingFor(weight);
+        return weight > 0 || isProxy || port.meter.needsBill(sender)
+                ? port.meter.open(asker, sender, call, kind, pending.arrivedNanos, weight)
+                : null;
     }
 
-    private void answer(Call call, Recipient recipient) {
+    private void answer(Call call, PendingRequest pending, Recipient recipient) {
         if (!recipient.isWaiting()) {
             return;
         }
-        if (call.route() instanceof Route.Stream stream && stream.accounts() != null) {
-            dispatcher.watchers.answer(call, recipient);
+        if (open != null && open.watch != null) {
+            dispatcher.watchers.answer(open.watch, new Watch.Request(call, recipient));
+        } else if (call.route() instanceof Route.Stream stream && stream.accounts() != null) {
+            pending.watch = new Watch(stream.accounts(), call.position(), this::wake);
+            dispatcher.watchers.answer(pending.watch, new Watch.Request(call, recipient));
         } else if (call.route() instanceof Route.Stream stream) {
             dispatcher.streams.answer(stream, call, recipient);
         } else {
@@ -471,7 +479,6 @@ final class ClientConnection {
             return open.position();
         }
         return switch (request.route()) {
-            case Route.Stream stream when stream.accounts() != null -> WatchTurns.firstPosition(stream);
             case Route.Stream stream -> EventStream.firstPosition(stream);
             case Route.Rpc _ -> RpcHandler.IN_PARTS;
             default -> "";
@@ -503,10 +510,17 @@ final class ClientConnection {
     /** Clients discard an event that has no end. Any further line would end it, with only some of its items. */
     private void endStream(Refused refused) {
         boolean midEvent = open != null && open.isMidEvent();
-        open = null;
+        closeResponse();
         if (!midEvent) {
             dispatcher.responses.streamEnd(writer, refused);
         }
+    }
+
+    private void closeResponse() {
+        if (open != null && open.watch != null) {
+            open.watch.close();
+        }
+        open = null;
     }
 
     private ClientTimeouts.Wait waitingFor() {

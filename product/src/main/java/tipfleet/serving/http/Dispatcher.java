@@ -56,7 +56,7 @@ final class Dispatcher {
     final LedgerAfter ledgerAfter;
     final WriteTurns writes;
     final SharedTurns streams;
-    final WatchTurns watchers;
+    final Crowds watchers;
     final RequestSampler sampler = new RequestSampler();
     final SocketBacklog backlog = new SocketBacklog();
     final SendBuffer sendBuffer = new SendBuffer();
@@ -85,7 +85,7 @@ final class Dispatcher {
         this.backend = backend;
         this.ledgerAfter = new LedgerAfter(backend, loop);
         this.streams = new SharedTurns(backend, loop);
-        this.watchers = new WatchTurns(backend, loop);
+        this.watchers = new Crowds(backend, loop);
         this.writes = new WriteTurns(loop);
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
@@ -300,7 +300,7 @@ final class Dispatcher {
     }
 
     void wakeStreams() {
-        List.copyOf(connections).forEach(ClientConnection::wake);
+        List.copyOf(connections).forEach(ClientConnection::tipChanged);
         wakeUpgraded();
     }
 

@@ -18,11 +18,15 @@ final class OpenResponse {
 
     final @Nullable Gzip gzip;
 
+    /** Set for a stream that watches accounts. */
+    final @Nullable Watch watch;
+
     private String position = "";
     private boolean due;
     private long refusedSinceNanos = Timing.NEVER;
 
-    OpenResponse(ParsedRequest request, @Nullable Gzip gzip) {
+    OpenResponse(ParsedRequest request, @Nullable Gzip gzip, @Nullable Watch watch) {
+        this.watch = watch;
         this.request = request;
         this.gzip = gzip;
     }
@@ -38,7 +42,7 @@ final class OpenResponse {
 
     /** Whether the client has only a part of a stream's last event. */
     boolean isMidEvent() {
-        return WatchTurns.isMidEvent(position);
+        return position.equals(Crowd.MID_EVENT);
     }
 
     String position() {

@@ -36,6 +36,10 @@ final class PendingRequest implements Recipient {
     @Nullable
     Bill bill;
 
+    /** Set by the first turn of a stream that watches accounts. If that turn is given up, so is this, since it has moved on. */
+    @Nullable
+    Watch watch;
+
     private final ClientConnection connection;
     private volatile boolean waiting = true;
 
@@ -106,7 +110,14 @@ final class PendingRequest implements Recipient {
 
     void cancel() {
         goesUnanswered("cancelled");
+        giveUp();
+    }
+
+    private void giveUp() {
         waiting = false;
+        if (watch != null) {
+            watch.close();
+        }
     }
 
     private void goesUnanswered(String why) {
@@ -117,7 +128,7 @@ final class PendingRequest implements Recipient {
 
     /** Cancels it, and gives the same request to begin afresh. */
     PendingRequest restarted() {
-        waiting = false;
+        giveUp();
         PendingRequest again = new PendingRequest(connection, request, arrivedNanos);
         again.last = last;
         again.bill = bill;

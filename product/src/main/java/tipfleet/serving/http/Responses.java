@@ -33,7 +33,7 @@ final class Responses {
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
-    private static final byte[] COST = "Ledger-Cost: ".getBytes(US_ASCII);
+    private static final byte[] LEAST_COST = costLine(1);
     private static final byte[] GZIP = lines("Content-Encoding: gzip", "Vary: Accept-Encoding");
     private static final byte[] CHUNKED = lines("Transfer-Encoding: chunked");
     private static final byte[] CLOSE = lines("Connection: close");
@@ -232,9 +232,13 @@ final class Responses {
     /** Only a proxy meters its clients, so others are spared the bytes. */
     private static void writeCost(PendingRequest to, ByteBuf head) {
         if (to.isFromProxy() && to.bill != null) {
-            head.writeBytes(COST).writeCharSequence(Long.toString(to.bill.cost()), US_ASCII);
-            head.writeBytes(END_OF_LINE);
+            long cost = to.bill.cost();
+            head.writeBytes(cost == 1 ? LEAST_COST : costLine(cost));
         }
+    }
+
+    private static byte[] costLine(long cost) {
+        return ("Ledger-Cost: " + cost + "\r\n").getBytes(US_ASCII);
     }
 
     private byte[] date() {

@@ -25,6 +25,14 @@ public record AccountSet(Bytes packed) {
         return new AccountSet(Bytes.wrap(out.array()));
     }
 
+    /** An account that is in several of the sets is listed as often, since finding that out would cost a front more than a replica. */
+    public static AccountSet union(List<AccountSet> sets) {
+        ByteBuffer out =
+                ByteBuffer.allocate(sets.stream().mapToInt(AccountSet::size).sum() * Address.BYTES);
+        sets.forEach(set -> out.put(set.packed.array()));
+        return new AccountSet(Bytes.wrap(out.array()));
+    }
+
     public boolean isEvery() {
         return packed.length() == 1;
     }

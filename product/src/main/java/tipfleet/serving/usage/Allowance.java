@@ -21,31 +21,34 @@ final class Allowance {
     Allowance(long quota, TimeMeter clock) {
         this.quota = quota;
         bucket = Bucket.builder()
-                // The lock-free bucket copies its state at each request.
-                .withSynchronizationStrategy(SynchronizationStrategy.SYNCHRONIZED)
+                // The lock-free bucket copies its state at each request, and the other's lock is two more misses of the
+                // cache.
+                .withSynchronizationStrategy(SynchronizationStrategy.NONE)
                 .withCustomTimePrecision(clock)
                 .addLimit(limit -> limit.capacity(quota).refillGreedy(quota, Duration.ofSeconds(PERIOD_SECONDS)))
                 .build();
     }
 
     /** Takes the first unit of a request's cost. */
-    boolean tryBegin() {
+    synchronized boolean tryBegin() {
         return bucket.tryConsume(1);
     }
 
     void spend(long cost) {
         if (cost > 0) {
-            bucket.consumeIgnoringRateLimits(cost);
+            synchronized (this) {
+                bucket.consumeIgnoringRateLimits(cost);
+            }
         }
     }
 
     /** Streams may run a period's quota into debt, so that their client's other requests are refused before they are. */
-    boolean allowsTurn() {
+    synchronized boolean allowsTurn() {
         return bucket.getAvailableTokens() > -quota;
     }
 
     /** Until a request would be let in. It is at least 1. */
-    long secondsToWait() {
+    synchronized long secondsToWait() {
         return 1
                 + TimeUnit.NANOSECONDS.toSeconds(
                         bucket.estimateAbilityToConsume(1).getNanosToWaitForRefill());

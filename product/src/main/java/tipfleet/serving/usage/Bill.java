@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.RequestTrace;
+import tipfleet.serving.api.EventStream;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.query.CostClass;
@@ -37,10 +38,10 @@ public final class Bill implements RequestTrace {
 
     final Sender sender;
     final Call call;
-    final Waits waits = new Waits();
+    final Waits waits;
 
-    /** How many requests its waits stand for in the metrics. */
-    int weight = 1;
+    /** How many requests its waits stand for in the metrics, which may be none. See {@link RequestSampler}. */
+    final int weight;
 
     private final RequestMeter meter;
     private final Client client;
@@ -56,7 +57,9 @@ public final class Bill implements RequestTrace {
     private boolean admitted;
     private boolean ended;
 
-    Bill(RequestMeter meter, Client client, Sender sender, Call call, Kind kind, long arrivedNanos) {
+    Bill(RequestMeter meter, Client client, Sender sender, Call call, Kind kind, long arrivedNanos, int weight) {
+        this.weight = weight;
+        waits = new Waits(kind == Kind.REQUEST && (weight > 0 || meter.needsWaits(sender)));
         this.meter = meter;
         this.client = client;
         this.sender = sender;
@@ -65,12 +68,6 @@ public final class Bill implements RequestTrace {
         this.arrivedNanos = arrivedNanos;
         account = meter.quotas.accountOf(client, sender);
         allowance = account == null ? null : account.allowance();
-    }
-
-    /** See {@link RequestSampler}. */
-    public Bill standingFor(int requests) {
-        weight = requests;
-        return this;
     }
 
     public Client client() {
@@ -99,8 +96,7 @@ public final class Bill implements RequestTrace {
         if (ended) {
             return;
         }
-        // A stream's comments only say that it is alive.
-        boolean isNews = kind == Kind.TURN && !(body.hasRemaining() && body.get(body.position()) == ':');
+        boolean isNews = kind == Kind.TURN && !EventStream.saysNothingNew(body);
         charge(body.remaining() / BYTES_PER_UNIT + (isNews ? 1 : 0));
         if (account != null) {
             account.usage().cost().add(cost());
@@ -152,6 +148,11 @@ public final class Bill implements RequestTrace {
     @Override
     public void callsNode(int calls) {
         charge((long) calls * UNITS_PER_NODE_CALL);
+    }
+
+    @Override
+    public void searchedFor(int accounts) {
+        charge(accounts);
     }
 
     private void charge(long cost) {

@@ -30,11 +30,20 @@ public final class RequestMeter {
 
     /** Whether a quota, the slow log or the sender needs this request's own figures. */
     public boolean needsBill(Sender sender) {
-        return slowLog != null || sender.wantsTiming() || quotas.counts(sender);
+        return needsWaits(sender) || quotas.counts(sender);
+    }
+
+    boolean needsWaits(Sender sender) {
+        return slowLog != null || sender.wantsTiming();
     }
 
     public Bill open(Client client, Sender sender, Call call, Bill.Kind kind, long arrivedNanos) {
-        return new Bill(this, client, sender, call, kind, arrivedNanos);
+        return open(client, sender, call, kind, arrivedNanos, 1);
+    }
+
+    /** The bill's waits stand for so many requests in the metrics. */
+    public Bill open(Client client, Sender sender, Call call, Bill.Kind kind, long arrivedNanos, int weight) {
+        return new Bill(this, client, sender, call, kind, arrivedNanos, weight);
     }
 
     /** Adds a gateway's metrics. */
@@ -61,6 +70,15 @@ public final class RequestMeter {
     }
 
     void ended(Bill bill, String outcome, long arrivedNanos) {
+        if (bill.weight > 0) {
+            addUp(bill);
+        }
+        if (slowLog != null) {
+            slowLog.offer(bill, outcome, System.nanoTime() - arrivedNanos);
+        }
+    }
+
+    private void addUp(Bill bill) {
         Waits waits = bill.waits;
         (bill.wasAdmitted() ? admitted : overQuota).add(bill.weight);
         if (waits.proofWasAwaited()) {
@@ -70,9 +88,6 @@ public final class RequestMeter {
         add(replicaNanos, bill.weight * waits.replicaNanos());
         add(archiveNanos, bill.weight * waits.archiveNanos());
         add(upstreamNanos, bill.weight * waits.upstreamNanos());
-        if (slowLog != null) {
-            slowLog.offer(bill, outcome, System.nanoTime() - arrivedNanos);
-        }
     }
 
     private static void add(LongAdder sum, long nanos) {

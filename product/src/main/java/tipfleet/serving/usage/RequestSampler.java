@@ -3,7 +3,7 @@ package tipfleet.serving.usage;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Chooses which of the requests that need no {@link Bill} get one all the same, for the metrics of waits. A quiet event loop times them all, and a busy
+ * Chooses the requests whose {@link Bill}s stand for all in the metrics of waits. A quiet event loop times them all, and a busy
  * one a few, since timing costs several percent of a request. One event loop owns it.
  */
 public final class RequestSampler {

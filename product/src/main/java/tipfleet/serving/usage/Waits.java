@@ -14,6 +14,9 @@ import tipfleet.serving.answer.RequestTrace.Wait;
 final class Waits {
     private static final long NOT_WAITING = Long.MIN_VALUE;
 
+    /** One that is off reads no clock, and hears of no wait. */
+    private final boolean on;
+
     private boolean proofWasAwaited;
     private long proofSinceNanos = NOT_WAITING;
     private long proofNanos;
@@ -28,9 +31,15 @@ final class Waits {
     /** It is replaced and never changed, so any thread may read it. */
     private List<String> laterReplicas = List.of();
 
+    Waits(boolean on) {
+        this.on = on;
+    }
+
     void awaitsProof() {
-        proofWasAwaited = true;
-        proofSinceNanos = System.nanoTime();
+        if (on) {
+            proofWasAwaited = true;
+            proofSinceNanos = System.nanoTime();
+        }
     }
 
     void proved() {
@@ -41,7 +50,7 @@ final class Waits {
     }
 
     void waitsFor(Wait next) {
-        if (next == current) {
+        if (next == current || !on) {
             return;
         }
         // A call goes to its replica as it asks for its proof, and reading the clock is most of what timing costs.

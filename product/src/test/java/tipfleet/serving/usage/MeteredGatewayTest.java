@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tipfleet.serving.api.Sample;
+import tipfleet.serving.api.WatchedLedger;
 import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
@@ -64,6 +66,20 @@ class MeteredGatewayTest {
             replica.gate.moveTo(Sample.A7, Sample.A8, Sample.B9);
             ClientFrames.nextPayload(socket);
             TestServer.eventually().until(() -> costOfAlice() >= 14 + 1 + 1 + 1);
+        }
+    }
+
+    @Test
+    void aWatcherThatFindsNothingPaysForItsAccountsAndForEachTip() throws IOException {
+        gateway.quotas.set(Map.of("alice", 1000L));
+        String idle = WatchedLedger.query(
+                IntStream.range(1, 31).mapToObj(WatchedLedger::account).toList());
+        try (Wire stream = proxy()) {
+            stream.send(Wire.request("GET", "/v1/stream?" + idle, ALICE)).readHead();
+            assertThat(costOfAlice()).isEqualTo(4 + 30);
+
+            replica.gate.moveTo(Sample.A7, Sample.A8, Sample.A9, Sample.A10);
+            TestServer.eventually().until(() -> costOfAlice() == 4 + 30 + 1);
         }
     }
 
