@@ -471,7 +471,7 @@ paths:
       tags: [queries]
       summary: Server-sent events of tips, blocks or some accounts' payments, forks and marks
       description: >-
-        The data of a `tip`, `block`, `safe`, `finalized` or `following` event is a HeaderAnswer, of a `fork` event a
+        The data of a `tip`, `block`, `searched`, `safe`, `finalized` or `following` event is a HeaderAnswer, of a `fork` event a
         ForkAnswer, of a `payments` event a WatchedPaymentsAnswer, of a `lost` event an Absence, and of the closing `unavailable` event a Refusal.
       parameters:
         - $ref: '#/components/parameters/LedgerAfter'

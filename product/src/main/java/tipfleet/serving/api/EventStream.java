@@ -150,7 +150,7 @@ public final class EventStream {
             if (below < tip.height() && accounts.equals(AccountSet.NONE)) {
                 return WatchAnswer.Gap.of(tip.height() - below);
             }
-            reached = below < tip.height() ? paymentsAbove(below, accounts) : null;
+            reached = below < tip.height() ? paymentsAbove(below, accounts, from.locator() == null) : null;
             last = BlockName.of(reached == null ? tip : reached.block());
         }
         boolean midBlock = reached != null && !reached.endsBlock();
@@ -181,13 +181,14 @@ public final class EventStream {
     }
 
     /** Sends the payments of some blocks above that height, and returns the part that the search ended with. */
-    private PaymentsRead.Part paymentsAbove(long height, AccountSet accounts) {
+    private PaymentsRead.Part paymentsAbove(long height, AccountSet accounts, boolean lacksId) {
         List<PaymentsRead.Part> parts = new PaymentSearch(at.newView(), accounts).above(height, TurnTime::isUp);
         parts.forEach(part -> WatchAnswer.write(part, tip, out));
         PaymentsRead.Part last = parts.getLast();
-        if (last.endsBlock()) {
-            // This is no event, but an EventSource reconnects with the id. Without one, it would start again at a later
-            // tip.
+        if (last.endsBlock() && lacksId) {
+            // A client that reconnects with no id starts at a later tip, and some libraries keep only an event's id.
+            event("searched", BlockName.of(last.block()), bodies.header(tip, last.block()));
+        } else if (last.endsBlock()) {
             out.raw(": searched\nid: " + BlockName.of(last.block()) + "\n\n");
         }
         return last;

@@ -169,14 +169,15 @@ class WatchTest {
     }
 
     @Test
-    void aStreamWithNoPaymentStillGivesAnIdToReconnectWith() throws IOException {
+    void aStreamWithNoAfterAndNoPaymentGivesAnEventWhoseIdItCanReconnectWith() throws IOException {
         moveTo(ledger.after(null, 0, 0));
 
         Map<String, String> fields = open("account=" + account(1)).fields();
 
         assertThat(fields)
                 .containsEntry("id", BlockName.of(tip.header()).toString())
-                .doesNotContainKey("data");
+                .containsEntry("event", "searched")
+                .containsKey("data");
     }
 
     @Test
