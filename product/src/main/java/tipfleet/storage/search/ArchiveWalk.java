@@ -87,10 +87,14 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
         }
     }
 
+    /** Whether this disk has the key's part of that base. */
+    boolean isHere(SortedRun base) {
+        return places.local().has(base.partOf(search.key().point()));
+    }
+
     /** What a falling search will ask of a base below its start. Null if this disk has the part, or only this replica may read it. */
     Need.@Nullable InRun needBelow(SortedRun base) {
-        return places.local().has(base.partOf(search.key().point()))
-                        || places.archived().needsVouching(base)
+        return isHere(base) || places.archived().needsVouching(base)
                 ? null
                 : needOfHead(base, search.over(search.range().from(base.last())));
     }
@@ -105,7 +109,7 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
             if (range.isEmpty() || !base.covers(range.start())) {
                 continue;
             }
-            if (!places.local().has(base.partOf(search.key().point()))) {
+            if (!isHere(base)) {
                 var _ = ask(needOfHead(base, search.over(range)));
             }
             if (!search.kind().isHashed()) {

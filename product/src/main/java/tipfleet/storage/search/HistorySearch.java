@@ -151,7 +151,7 @@ public final class HistorySearch {
             progress.sequel = sequelOf(search, catalog);
             Search rest = rest(search, progress);
             var walk = new ArchiveWalk(rest, catalog, progress.sequel, null, places, reads);
-            progress.question = owners.questionFor(rest, catalog, duties, progress.sequel, walk::needBelow);
+            progress.question = owners.questionFor(rest, catalog, duties, progress.sequel, walk);
         }
         if (progress.question != null) {
             if (!(reads.get(progress.question.need, places.own()) instanceof Supply.Entries answer)) {

@@ -2,7 +2,6 @@ package tipfleet.storage.search;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.duty.Duties;
@@ -24,35 +23,28 @@ final class OwnerChoice {
         misses = new PeerMisses(clock);
     }
 
-    /**
-     * Null if the search should go straight to the archive.
-     *
-     * @param headOf gives the need of a base that is left to the archive, or null
-     */
+    /** Null if the search should go straight to the archive, by that walk. */
     @Nullable
-    Question questionFor(
-            Search rest,
-            Catalog catalog,
-            Duties duties,
-            Need.@Nullable Sequel sequel,
-            Function<SortedRun, Need.@Nullable InRun> headOf) {
+    Question questionFor(Search rest, Catalog catalog, Duties duties, Need.@Nullable Sequel sequel, ArchiveWalk walk) {
         SortedRun base = baseAhead(rest, catalog);
         Index kept = base != null && base.covers(rest.range().start()) ? base.kind() : rest.kind();
         // Other owners are unlikely to have what the first has found no room for.
         boolean doubtful = !kept.isBase()
                 && outgrown.getAsBoolean()
                 && duties.keepsLongest(kept, rest.key().point());
-        boolean sparesBase = base != null && !misses.isWorthAsking(base.kind());
+        boolean sparesBase = base != null && (walk.isHere(base) || !misses.isWorthAsking(base.kind()));
         if ((kept.isBase() && sparesBase)
                 || (doubtful && !misses.isWorthAsking(kept))
                 || duties.holders(kept, rest.key().point()).isEmpty()) {
             return null;
         }
-        // The base is left to the archive, so that the first owner which has the newer runs is the last to be asked.
+        // The base is left to this disk or the archive, so that the first owner which has the newer runs is the last to
+        // be asked.
+        // The need is then also the same, however far into the base a query searches.
         Search asked = base != null && sparesBase
                 ? rest.over(rest.range().within(base.last() + 1, rest.range().top()))
                 : rest;
-        Need.InRun ahead = base != null && sparesBase ? headOf.apply(base) : null;
+        Need.InRun ahead = base != null && sparesBase ? walk.needBelow(base) : null;
         return new Question(new Need.AtOwners(asked, kept.isBase(), sequel, ahead), rest, doubtful, base, sparesBase);
     }
 

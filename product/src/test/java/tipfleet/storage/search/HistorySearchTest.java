@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -34,12 +35,15 @@ import tipfleet.storage.index.Indexes;
 import tipfleet.storage.parts.ArchivedRuns;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.MergePlanner;
 import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunFormat;
 import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
 import tipfleet.storage.run.Segment;
+import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 import tipfleet.storage.run.WrittenParts;
 
@@ -111,6 +115,29 @@ class HistorySearchTest {
                 null, () -> remote.find(new Search(Indexes.EVENTS, key, ScanRange.down(0, 0, 1)), SHARDS, DUTIES));
 
         assertThat(found.rounds()).hasSize(rounds);
+    }
+
+    /** A page of a history searches its second list before it knows how far down, and again when it does. */
+    @Test
+    void twoSearchesThatReachABaseOnThisDiskAskTheOwnersOnce(@TempDir Path folder) throws IOException {
+        var base = new SortedRun(Indexes.EVENTS.base(), 0, 9, 1, 0, RunFormat.unfiltered(0));
+        var newer = new SortedRun(Indexes.EVENTS, 10, 19, 2, 0);
+        Files.write(folder.resolve(base.localName() + ".0"), WrittenParts.of(base, SHARDS, List.of(), folder));
+        Catalog catalog =
+                CATALOG.with(List.of(new SizedRun(base, MergePlanner.BASE_LEVEL, 1), new SizedRun(newer, 0, 1)));
+        HeldNeeds source = HeldNeeds.after(Duration.ZERO);
+        source.supply = _ -> new Supply.Entries(new Findings(List.of(), -1), Supply.Extras.NONE);
+        HistorySearch remote = search(folder, source, false, catalog);
+        RunKey key = RunKey.of(SHARDS, new Address(1, 2, 3));
+
+        var found = Suspensions.run(
+                null,
+                () -> LongStream.of(0, 5)
+                        .mapToObj(bottom -> new Search(Indexes.EVENTS, key, ScanRange.down(19, bottom, 8)))
+                        .map(search -> remote.find(search, SHARDS, DUTIES))
+                        .toList());
+
+        assertThat(found.rounds()).hasSize(1);
     }
 
     @ParameterizedTest
