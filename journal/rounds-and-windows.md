@@ -23,7 +23,7 @@ The second column is also an overload. A trip over a link took 6 ms in calm and 
 | Cause | Change |
 | --- | --- |
 | Among 400 replicas, spare room on the disks holds a part of the base of histories. One hit at any owner brought 16 more searches, of up to three owners in turn, mostly in other cells | A miss at a base counts as three hits, so owners are asked only while they have about three parts in four. With half, under 5% of searches ask. The archive gets the hits that this gives up: at 400 replicas at most a sixth more reads, by calculation |
-| An account's key in `EVENTS` is a hash, so it has other owners than the account. A new segment's run has 32 parts, though on this ledger it is empty. A page asked for it twice, since the second search has another range | A run whose size in the catalog is that of empty parts is not searched |
+| An account's key in `EVENTS` is a hash, so it has other owners than the account. A new segment's run has 32 parts, though on this ledger it is empty. A page asked for it twice, since the second search has another range | A run whose size in the catalog is that of empty parts is not searched. Owners are not asked for a base that this disk has, so both searches make one need |
 | A full disk evicts the oldest run of a tier first, which was the empty base of `EVENTS` | A base of lists in one part ranks with the balances |
 | A call away from its owner asked the owners, came back, and then asked for the base | The base's need rides with the owners'. The gateway starts both, and drops the read if the owners settle the search |
 
@@ -45,7 +45,7 @@ We had guessed that the needs of `EVENTS` came with merges. They come with a sea
 - The base of histories has 65,536 directories. At 300 such needs a second, a gateway has nine in ten after about eight minutes, so short runs mostly pay the second read.
 - Reading the base of hashes beside the first pass would triple those reads, since two look-ups in three are recent.
 - Equal reads under way are still not shared. A repeated call goes to another gateway, and the keys that reach the archive are the quiet ones. We did not count them.
-- **A ledger with logs still pays for `EVENTS`** in every page: up to two rounds at other owners, and then its base, whose heads have only 8 entries. The cure is an index of derived parties under the account's own address.
+- **A ledger with logs still pays for `EVENTS`** in every page: a round at other owners, and then its base, whose heads have only 8 entries. The cure is an index of derived parties under the account's own address.
   It would be at the page's owner, and far smaller. It needs a new format and a backfill.
 
 ## A full replica's windows
@@ -86,6 +86,34 @@ Eight replicas, a gateway, the computed archive and the client shared four cores
 
 We had blamed the limit on reads, which starts low. The last two rows say that it matters little. The gateway's two loops for the archive ran or waited for a core all the time, in code that was not yet compiled,
 and needs ran out of time in their queues. A trained cache is the next thing to measure.
+
+## A store that was not full
+
+In a zone's loss on 45 real replicas, with a log-normal archive and noisy hosts, four gateways refused 990 calls a second with `history_unavailable`. The store throttled nothing, and its hosts were mostly idle.
+We first took the gateways' thread for the archive to be full. That figure was the sum of three threads, and the gateway that refused most had lost no time to its hypervisor. Later rounds were seldom refused, which is the mark of `ReadSchedule`'s rule for a full store.
+
+That rule allowed 1.5 times the calm *mean* read. If hosts that stand still now and then hold the mean above that, the limit shrinks with no queue in the store, and each refusal keeps it full for another second.
+A queue delays every read, so the rule now goes by the rise of the median.
+
+| In the simulation | By the mean | By the median |
+| --- | --- | --- |
+| Calls refused 4 to 7 s after the store had room again, while a quarter of reads meet a pause of up to 300 ms | 91% | none |
+| Useful reads in a true overload, over capacity, in 36 runs | 0.97 to 0.99 | 0.97 to 0.99 |
+| Calm again after it | 8 to 11 s | 8 to 11 s |
+
+The gateways do not report their reads' times, so this cause is inferred, and real hosts have yet to confirm the cure.
+
+## A read's cost at the gateway
+
+On real hosts the profile is flat: waking 14%, the schedule 7%, writing 6%, caches 6%, signing 5%. Waking those loops also took 6.5% of the hub, which is the fullest thread.
+The needs and findings of one of the hub's turns now go to one loop together, and old headers are cached in a plain table. One gateway took turns with and without both, at 3,000 requests/s on a busy machine.
+
+| For each read, on the archive's loops | Before | Now |
+| --- | --- | --- |
+| µs | 213; 208; 215 | 201; 180; 153 |
+| Wake-ups | 1.77; 1.73; 1.72 | 1.40; 1.72; 1.34 |
+
+Using the archive's warm connections in turn, and delaying their acknowledgements [as for clients](gateway-packets.md#acknowledgements), gained nothing on loopback: 1.3 packets out and 1.5 in for a read, against 1.4 and 1.4. It was not kept.
 
 ## What was not merged
 
