@@ -11,7 +11,7 @@ import java.time.Duration;
 public final class RefillPace {
     static final Duration SPREAD = Duration.ofSeconds(40);
 
-    /** A zone of 133 then takes 1.3 GB a second. At several times that, an archive of 40 hosts was too slow for the queries. */
+    /** A zone of 133 then takes 1.3 GB a second. At half of its idle time it would take about 6, from the archive that queries need. */
     private static final long BYTES_PER_SECOND_AMONG_MANY = 10_000_000;
 
     /** A very large disk would take days at that rate. */
