@@ -32,15 +32,16 @@ final class OwnerChoice {
         boolean doubtful = !kept.isBase()
                 && outgrown.getAsBoolean()
                 && duties.keepsLongest(kept, rest.key().point());
-        boolean sparesBase = base != null && (walk.isHere(base) || !misses.isWorthAsking(base.kind()));
+        // A search that has stopped within a base on this disk lacks a run behind it, which others may have.
+        boolean sparesBase =
+                base != null && ((!kept.isBase() && walk.isHere(base)) || !misses.isWorthAsking(base.kind()));
         if ((kept.isBase() && sparesBase)
                 || (doubtful && !misses.isWorthAsking(kept))
                 || duties.holders(kept, rest.key().point()).isEmpty()) {
             return null;
         }
-        // The base is left to this disk or the archive, so that the first owner which has the newer runs is the last to
-        // be asked.
-        // The need is then also the same, however far into the base a query searches.
+        // The first owner that has the newer runs is then the last to be asked, and the need is the same
+        // however far into the base a query searches.
         Search asked = base != null && sparesBase
                 ? rest.over(rest.range().within(base.last() + 1, rest.range().top()))
                 : rest;
