@@ -115,6 +115,11 @@ The needs and findings of one of the hub's turns now go to one loop together, an
 
 Using the archive's warm connections in turn, and delaying their acknowledgements [as for clients](gateway-packets.md#acknowledgements), gained nothing on loopback: 1.3 packets out and 1.5 in for a read, against 1.4 and 1.4. It was not kept.
 
+## A replica's query thread
+
+Three real replicas' profiles are flat too: reading files 16%, writing to links 14%, searches for others 8%, filters 9%, and throwing 3%. Making lambdas took 8%.
+Nearly a third of that was one lambda for each run that a search visits, which is now a record. We did not time that change.
+
 ## What was not merged
 
 `OwnRounds` and `ReadSchedule` both refuse new calls, for different causes. The first guards a busy core, also against searches at peers, and the second a full store.

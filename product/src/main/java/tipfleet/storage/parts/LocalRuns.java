@@ -38,6 +38,7 @@ import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.run.Head;
 import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.run.Search;
@@ -63,6 +64,14 @@ public final class LocalRuns implements AutoCloseable {
 
     /** A run of which some parts are here. */
     private record Held(SortedRun run, AtomicReferenceArray<@Nullable LocalPart> parts, AtomicInteger count) {}
+
+    /** A search makes one for each run. Under a replica's compiler options, a lambda that captures costs five times as much. */
+    private record Find(Search search, List<RunEntry> found) implements LocalPart.Use {
+        @Override
+        public void with(PartReader reader) throws IOException {
+            reader.find(search, found);
+        }
+    }
 
     private final Path folder;
     private final OpenFiles<LocalPart> descriptors;
@@ -321,7 +330,7 @@ public final class LocalRuns implements AutoCloseable {
         // Only a run that is entered in its middle has heights that are searched already.
         boolean atEdge = next == (search.range().ascending() ? run.first() : run.last());
         Search rest = atEdge ? search : search.over(search.range().from(next));
-        boolean sound = read(part, shards, reader -> reader.find(rest, found));
+        boolean sound = read(part, shards, new Find(rest, found));
         if (!sound) {
             found.subList(before, found.size()).clear();
         }
