@@ -230,7 +230,11 @@ class SuspensionTest {
     @Test
     void aCallWithManyRoundsInTurnEndsOnACostlyThreadAndAsksForNothingTwice() {
         link.release();
-        replica.snapshot.duringRead = () -> LongStream.range(0, 100).forEach(own::readArchive);
+        replica.snapshot.duringRead = () -> LongStream.range(0, 100).forEach(number -> {
+            own.readArchive(number);
+            // As in a real query. Waits with nothing read between them would share 0.85 s.
+            ReadMeter.charge(1);
+        });
 
         Caller caller = ask(OLD);
 
