@@ -13,7 +13,13 @@ public record Returned(Bytes bytes) {
     private static final int WORD = Hash.BYTES;
 
     public @Nullable BigInteger number() {
-        return bytes.length() < WORD ? null : new BigInteger(1, bytes.array(), 0, WORD);
+        return bytes.length() < WORD || isOnlyString() ? null : new BigInteger(1, bytes.array(), 0, WORD);
+    }
+
+    /** A string begins with the number 32. The number itself may be padded, but with no length that fits. */
+    private boolean isOnlyString() {
+        long length = sizeAt(WORD);
+        return sizeAt(0) == WORD && length > 0 && bytes.length() == (2 + Math.ceilDiv(length, WORD)) * WORD;
     }
 
     /** The ABI's string. Bytes that are not UTF-8 become U+FFFD. */
