@@ -26,8 +26,8 @@ public interface RequestTrace {
 
     default void asked(String replicaId) {}
 
-    /** So many of its JSON-RPC calls are about to go to the upstream node. */
-    default void callsNode(int calls) {}
+    /** One of its calls is next to go to the upstream node. Those that a refusal forestalls are never told. */
+    default void callsNode() {}
 
     /** So many accounts have been searched for in a stream's turn that it shared with no other. */
     default void searchedFor(int accounts) {}

@@ -27,7 +27,8 @@ final class Envelopes {
     }
 
     static ByteBuffer refusal(Refused refused) {
-        return notOk("Error! " + refused.code() + ": " + refused.message());
+        String code = refused.code() + ": ";
+        return notOk("Error! " + (refused.message().startsWith(code) ? "" : code) + refused.message());
     }
 
     private static ByteBuffer notOk(String result) {

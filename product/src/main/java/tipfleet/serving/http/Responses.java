@@ -104,7 +104,7 @@ final class Responses {
         if (dialect != null) {
             write(out, to, Status.TOO_MANY_REQUESTS, lost ? UNNAMED_LOST : UNNAMED, dialect);
         } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
-            openHead(out, to, null, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false);
+            openHead(out, to, null, lost ? lines(ANY_ORIGIN, EXPOSE, LEDGER_LOST) : lines(ANY_ORIGIN), false, false);
             streamEnd(out, refused);
         } else if (refused.equals(Bill.OVER_QUOTA) && to.bill != null) {
             byte[] headers = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, "Retry-After: " + to.bill.secondsToWait());
@@ -172,15 +172,23 @@ final class Responses {
 
     /** The head of an {@link OpenResponse}, which has no length. */
     void openHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip, boolean gzip) {
-        openHead(out, to, tip, tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming, gzip);
+        openHead(out, to, tip, tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming, gzip, true);
     }
 
-    private void openHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip, byte[] naming, boolean gzip) {
+    private void openHead(
+            ResponseWriter out,
+            PendingRequest to,
+            @Nullable TipName tip,
+            byte[] naming,
+            boolean gzip,
+            boolean isAnswer) {
         ByteBuf head = begin(out, to, Status.OK)
                 .writeBytes(to.request.route() instanceof Route.Stream ? EVENTS : lines(JSON, NO_STORE))
                 .writeBytes(naming);
         writeToken(to, tip, head);
-        writeCost(to, head);
+        if (isAnswer) {
+            writeCost(to, head);
+        }
         if (OpenResponse.isChunked(to.request)) {
             head.writeBytes(CHUNKED);
         }

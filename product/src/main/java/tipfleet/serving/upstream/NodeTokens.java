@@ -66,8 +66,8 @@ final class NodeTokens implements Tokens {
                 .filter(call -> !values.containsKey(call))
                 .toList();
         memory.keep(lacking.size() * READ_BYTES);
-        trace.callsNode(lacking.size());
         lacking.stream()
+                .peek(_ -> trace.callsNode())
                 .gather(Gatherers.mapConcurrent(NodeCalls.AT_ONCE, this::run))
                 .forEachOrdered(fetched -> {
                     values.put(fetched.call(), fetched.value());

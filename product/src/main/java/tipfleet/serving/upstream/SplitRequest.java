@@ -15,6 +15,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.RequestTrace;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.query.BlockName;
@@ -96,7 +97,8 @@ final class SplitRequest {
                 steps.stream().filter(step -> step.destination() == destination).count();
     }
 
-    Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {
+    Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory, RequestTrace trace)
+            throws InterruptedException {
         ReplicaReplies local =
                 forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
         if (local != null && local.replies().size() < forReplicas.size()) {
@@ -106,6 +108,11 @@ final class SplitRequest {
         ResponseBody body = new ResponseBody(local, memory);
         // A sender's transactions must reach the node in the order of their nonces.
         steps.stream()
+                .peek(step -> {
+                    if (step.destination() == Destination.PINNED || step.destination() == Destination.PASSED) {
+                        trace.callsNode();
+                    }
+                })
                 .gather(Gatherers.mapConcurrent(
                         sends ? 1 : NodeCalls.AT_ONCE,
                         step -> keep(step, run(step, local, calls, !sends), memory, !sends)))

@@ -150,8 +150,7 @@ public final class Upstream implements AutoCloseable {
         /** Does the waiting, and returns what is left for the loop to do. */
         private Runnable outcome(Call call, Recipient recipient) {
             SplitRequest request = new SplitRequest(Request.parse(call.body().array()), methods);
-            int nodeCalls = request.count(Destination.PINNED) + request.count(Destination.PASSED);
-            boolean needsNode = nodeCalls > 0;
+            boolean needsNode = request.count(Destination.PINNED) + request.count(Destination.PASSED) > 0;
             // A node that hangs must not take away what the replicas can answer.
             Runnable without = needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
             if (!needsNode && request.count(Destination.LOCAL_OR_POOL) == 0) {
@@ -161,12 +160,12 @@ public final class Upstream implements AutoCloseable {
                 if (!memory.tryKeepParsed(call.body().array())) {
                     return without;
                 }
-                call.trace().callsNode(nodeCalls);
                 call.trace().waitsFor(Wait.UPSTREAM);
                 Merged merged = request.answer(
                         (batch, position) -> post(call.innerRpc(batch, position), recipient, memory),
                         nodeCalls(call, recipient),
-                        memory);
+                        memory,
+                        call.trace());
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
             });

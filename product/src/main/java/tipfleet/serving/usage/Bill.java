@@ -146,8 +146,8 @@ public final class Bill implements RequestTrace {
     }
 
     @Override
-    public void callsNode(int calls) {
-        charge((long) calls * UNITS_PER_NODE_CALL);
+    public void callsNode() {
+        charge(UNITS_PER_NODE_CALL);
     }
 
     @Override

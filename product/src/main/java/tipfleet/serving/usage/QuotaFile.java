@@ -25,6 +25,9 @@ public final class QuotaFile {
     /** A name has no comma, since that would split it in X-Forwarded-For. */
     private static final Pattern LINE = Pattern.compile("([!-~&&[^,]]{1,64})\\s+([1-9][0-9]{0,7})");
 
+    /** A subnet or a pattern. Taken as a name, it would leave its clients with no limit, and nobody would be told. */
+    private static final Pattern GROUP = Pattern.compile("[\\p{XDigit}:.]+/[0-9]+|.+\\*.*|\\*.+");
+
     private QuotaFile() {}
 
     /**
@@ -45,6 +48,10 @@ public final class QuotaFile {
                 throw new SetupException(
                         file + ", line " + (i + 1) + ": expected a name and its cost a second, as in \"alice 100\"."
                                 + " A name has up to 64 ASCII characters and no comma, and a cost is from 1 to 99999999");
+            }
+            if (GROUP.matcher(words.group(1)).matches()) {
+                throw new SetupException(file + ", line " + (i + 1) + ": " + words.group(1)
+                        + " would match no client. Name each address or client by itself, or all others as *");
             }
             if (quotas.put(Client.named(words.group(1)).name(), Long.valueOf(words.group(2))) != null) {
                 throw new SetupException(file + ", line " + (i + 1) + ": " + words.group(1) + " is named twice");

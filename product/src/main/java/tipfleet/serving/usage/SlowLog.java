@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import tipfleet.serving.api.Route;
 import tipfleet.serving.rpc.Request;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,7 +51,9 @@ public final class SlowLog {
         line.put("client", cut(bill.client().name()));
         // The query may hold a key.
         line.put("path", cut(bill.call.target().split("\\?", 2)[0]));
-        if (bill.call.body().length() > 0) {
+        if (bill.call.isRpc()
+                || (bill.call.route() instanceof Route.Translated
+                        && !bill.call.body().isEmpty())) {
             List<Request.Entry> calls = Request.parse(bill.call.body().array()).entries();
             line.put("calls", calls.size());
             line.put("methods", methodsOf(calls));

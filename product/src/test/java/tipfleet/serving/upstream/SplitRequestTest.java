@@ -24,6 +24,7 @@ import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.answer.RequestTrace;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.query.BlockName;
@@ -215,7 +216,8 @@ class SplitRequestTest {
                         return new ReplicaReplies(TIP, Collections.nCopies(expected, "{\"result\":1}".getBytes(UTF_8)));
                     },
                     new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
-                    memory);
+                    memory,
+                    RequestTrace.NONE);
         }
     }
 
@@ -443,8 +445,11 @@ class SplitRequestTest {
         };
         RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress());
 
-        assertThatThrownBy(() ->
-                        request.answer(echo, new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true), memory))
+        assertThatThrownBy(() -> request.answer(
+                        echo,
+                        new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
+                        memory,
+                        RequestTrace.NONE))
                 .hasMessageContainingAll("names 1[", "eth_getBlockByHash");
     }
 
@@ -514,7 +519,8 @@ class SplitRequestTest {
                                     ? fromReplicas
                                     : new ReplicaReplies(TIP, Collections.nCopies(count, local)),
                             new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
-                            memory);
+                            memory,
+                            RequestTrace.NONE);
             named = merged.tip();
             return JSON.readTree(merged.body());
         }

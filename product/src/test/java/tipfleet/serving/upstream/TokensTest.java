@@ -192,6 +192,17 @@ class TokensTest {
     }
 
     @Test
+    void aStringIsNoNumberButAPaddedNumberIs() throws IOException {
+        contracts = (_, _) -> string("18".getBytes(UTF_8));
+        assertThat(data(BALANCES)).contains("'balance':null,'symbol':'18','decimals':null");
+
+        for (int padding : List.of(0, 32, 64, 4064)) {
+            contracts = (_, _) -> "0x" + word(32) + "00".repeat(padding);
+            assertThat(data(BALANCES)).contains("'balance':'32'", "'decimals':32");
+        }
+    }
+
+    @Test
     void aRowHasOnlyTheStartOfALongName() throws IOException {
         contracts = (_, _) -> string("😀".repeat(200).getBytes(UTF_8));
 
@@ -285,6 +296,23 @@ class TokensTest {
                     .containsEntry("Ledger-Cost", "" + (16 + 6 * 15));
         }
         assertThat(calls).hasSize(4 + 6);
+    }
+
+    @Test
+    void requestsThatTheNodeFailsUseNoQuotaForCallsThatWereNeverMade() throws IOException {
+        replica.gate.moveTo(A7, A8, nine(500));
+        node.status = () -> 502;
+        String call = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_gasPrice\"}";
+        String batch = "[" + (call + ",").repeat(299) + call + "]";
+        gateway.quotas.set(Map.of("127.0.0.1", 100L));
+
+        assertThat(get(LIST).body()).contains("upstream");
+        assertThat(get(HOLDINGS + "?limit=100").body()).contains("upstream");
+        assertThat(gateway.send(Wire.request("POST", "/rpc", "Content-Length: " + batch.length()) + batch)
+                        .body())
+                .contains("upstream");
+
+        assertThat(get("/v1/tip").status()).isEqualTo(200);
     }
 
     private void assertAllRefused() throws IOException {

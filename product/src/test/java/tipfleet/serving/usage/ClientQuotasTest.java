@@ -88,7 +88,7 @@ class ClientQuotasTest {
         Bill call = bill("alice", Sender.UNSAID, BALANCE, Bill.Kind.REQUEST);
         call.admit();
 
-        call.callsNode(1);
+        call.callsNode();
         call.unanswered("cancelled");
 
         assertThat(admitted("alice", 20)).isEqualTo(4);
@@ -166,6 +166,9 @@ class ClientQuotasTest {
                 "bob 1 2",
                 "bob 100000000",
                 "a,b 1",
+                "10.0.0.0/8 1",
+                "2001:db8::/32 1",
+                "trial-* 1",
                 "b\u00e9 1",
                 "b\0 1",
                 "alice 2"

@@ -100,13 +100,26 @@ class MeteredGatewayTest {
             assertThat(post(proxy, TIP, ALICE).body()).contains("-32005", "over_quota");
             assertThat(proxy.get("/api?module=proxy&action=eth_blockNumber", ALICE)
                             .body())
-                    .contains("NOTOK", "over_quota");
+                    .contains("NOTOK", "Error! over_quota: rate limit");
             assertThat(call(socket, TIP)).contains("-32005", "over_quota");
             assertThat(new String(stream.rest(), StandardCharsets.UTF_8)).contains("event: unavailable", "over_quota");
             assertThat(proxy.get("/health/ready", ALICE).status()).isEqualTo(200);
             assertThat(proxy.get("/v1/tip", "X-Forwarded-For: bob").status()).isEqualTo(200);
             assertThat(gateway.gateway.report("here", null).traffic().refusalsPerSecond())
                     .containsKey("over_quota");
+        }
+    }
+
+    @Test
+    void refusedEventSourceTellsTheProxyNoCost() throws IOException {
+        gateway.quotas.set(Map.of("alice", 1L));
+        try (Wire proxy = proxy()) {
+            post(proxy, LARGE_BATCH, ALICE);
+
+            proxy.send(Wire.request("GET", "/v1/stream", ALICE, "Accept: text/event-stream"));
+
+            assertThat(proxy.readHead().headers()).doesNotContainKey("Ledger-Cost");
+            assertThat(new String(proxy.rest(), StandardCharsets.UTF_8)).contains("over_quota");
         }
     }
 
@@ -195,6 +208,15 @@ class MeteredGatewayTest {
         assertThat(line.get("client").stringValue()).isEqualTo("\"x\" id=1");
         assertThat(line.get("replicas")).hasSize(1);
         assertThat(line.get("ms").propertyNames()).containsExactly("tip", "replica", "archive", "upstream", "total");
+    }
+
+    @Test
+    void slowLogNamesNoMethodsForAPostedForm() throws IOException {
+        String form = "module=account&action=balance&address=" + Sample.ALICE;
+
+        gateway.send(Wire.request("POST", "/api", "Content-Length: " + form.length()) + form);
+
+        assertThat(gateway.slowLines.getFirst()).contains("/api").doesNotContain("calls", "methods");
     }
 
     @Test
