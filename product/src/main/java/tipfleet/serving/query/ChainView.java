@@ -58,6 +58,7 @@ public final class ChainView {
     private long bytesRead;
     private boolean lackedIndex;
     private boolean lackedTopics;
+    private boolean tookDetour;
     private @Nullable LastMember lastMember;
 
     /**
@@ -121,6 +122,7 @@ public final class ChainView {
         bytesRead += other.bytesRead;
         lackedIndex |= other.lackedIndex;
         lackedTopics |= other.lackedTopics;
+        tookDetour |= other.tookDetour;
     }
 
     /** The newest block that a read may see. An answer names {@link #servedTip} instead. */
@@ -323,6 +325,16 @@ public final class ChainView {
     /** Whether it may have read more than a replica with the whole index would, so that reaching a limit is no fact of the tip. */
     public boolean lackedIndex() {
         return lackedIndex;
+    }
+
+    /** Notes that an index has cost the request something which a replica that still lacks that index may be spared. */
+    public void noteDetour() {
+        tookDetour = true;
+    }
+
+    /** Whether it has read too much after {@linkplain #noteDetour a detour}, so that a replica which scans may have answered. */
+    public boolean ranOutAfterDetour() {
+        return tookDetour && !hasRoomFor(withFreshBudgets());
     }
 
     /** Counts a transaction that was found through an index. */

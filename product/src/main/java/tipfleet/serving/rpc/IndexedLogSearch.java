@@ -113,6 +113,9 @@ final class IndexedLogSearch {
         });
         if (found > before || search.isFiled(stored)) {
             misses += found > before ? 0 : 1;
+            if (misses > 0 && isShort()) {
+                chain.noteDetour();
+            }
             chain.countRead(stored);
         }
         if (found + misses > MOST_RESULTS && !isShort()) {

@@ -122,8 +122,13 @@ public final class JsonRpc implements RpcHandler {
                     ? new UnindexedTopicsException(FEWER_CALLS)
                     : new RefusalException(Refusals.INDEXING);
         }
+        // So may a replica that lacks an index, since a scan skips blocks by all of a search's conditions.
+        boolean ranOut = chain.ranOutAfterDetour();
+        if (ranOut && entries.size() > 1) {
+            return askForLess(request, "the batch would read too much", null);
+        }
         byte[] bytes = replies.finish();
-        return new Reply(bytes.length == 0 ? 204 : 200, namesBlock && !provisional, bytes);
+        return new Reply(bytes.length == 0 ? 204 : 200, namesBlock && !provisional && !ranOut, bytes);
     }
 
     private static void speculate(Entry entry, Function<Call, RpcQuery<?>> parser, SpeculativeStep speculation) {

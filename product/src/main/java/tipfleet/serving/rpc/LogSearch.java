@@ -151,6 +151,10 @@ final class LogSearch {
                         ? pattern.bareKeys()
                         : List.of();
         List<EventKey> paired = chain.hasLevel(FeatureLevel.ONE) && !anyContract ? pattern.keys() : List.of();
+        if (!bare.isEmpty() && !paired.isEmpty()) {
+            // Each key counts as a block, and a replica that lacks the topics may get by with fewer.
+            chain.noteDetour();
+        }
         return Stream.of(bare, paired)
                 .filter(keys -> !keys.isEmpty() && (isLong || chain.indexes(keys.getFirst(), range)))
                 .findFirst()

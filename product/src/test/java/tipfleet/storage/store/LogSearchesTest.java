@@ -10,10 +10,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +24,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.RpcFixture;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -159,6 +165,55 @@ class LogSearchesTest {
         assertFinds(new Filter(5, 36, fields));
     }
 
+    @Test
+    void aLimitThatOnlyTheIndexedSearchReachesNamesNoBlock() throws IOException {
+        start(FeatureLevel.TWO);
+        String party = TokenLedger.word(ACCOUNTS.getFirst());
+        String otherEvent =
+                "{'logs':[{'address':'%s','topics':['%s','%s']}]}".formatted(TOKENS.getFirst(), party, party);
+        Bytes data = Bytes.wrap(new byte[4 << 20]);
+        Block empty = ledger.next(0);
+        var large = new Transaction(
+                empty.hash(),
+                ACCOUNTS.getFirst(),
+                null,
+                Amount.ZERO,
+                Amount.ZERO,
+                0,
+                true,
+                data,
+                RpcFixture.bytes(otherEvent));
+        fleet.repost(new Block(5, empty.hash(), empty.parent(), 5, List.of(large), List.of(), empty.ethereum()));
+        fleet.grow(1);
+        grow(12);
+        fleet.raiseLevel();
+        grow(1);
+        Filter filter = new Filter(5, 6, List.of(List.of(), List.of(party.replace("0x0", "0xe")), List.of(party)));
+        String call = RpcFixture.request("eth_getLogs", filter.toString());
+        String batch = "[" + String.join(",", Collections.nCopies(40, call)) + "]";
+        Reply scanned = ask(batch);
+
+        fleet.bucket.put(ArchiveKeys.INDEX_TOPICS, new byte[0], Duration.ofSeconds(1));
+        fleet.rest();
+        Reply indexed = ask(batch);
+
+        assertThat(scanned.namesBlock()).isTrue();
+        assertThat(scanned.body()).asString().doesNotContain("error");
+        assertThat(indexed.body()).asString().contains("-32003");
+        assertThat(indexed.namesBlock()).isFalse();
+        assertThat(indexed.body()).asString().doesNotContain("result");
+        assertThat(ask(call).namesBlock()).isTrue();
+    }
+
+    private Reply ask(String request) {
+        AtomicReference<Reply> reply = new AtomicReference<>();
+        StoreQueries.read(fleet, ID, at -> {
+            reply.set(new JsonRpc().answer(RpcFixture.bytes(request).array(), at));
+            return ByteBuffer.wrap(reply.get().body());
+        });
+        return reply.get();
+    }
+
     private void assertRandomFilters() {
         for (int i = 0; i < 150; i++) {
             List<List<String>> fields = new ArrayList<>();
@@ -175,10 +230,8 @@ class LogSearchesTest {
     }
 
     private void assertFinds(Filter filter) {
-        byte[] call = RpcFixture.bytes(RpcFixture.request("eth_getLogs", filter.toString()))
-                .array();
-        JsonNode reply = StoreQueries.read(
-                fleet, ID, at -> ByteBuffer.wrap(new JsonRpc().answer(call, at).body()));
+        JsonNode reply = RpcFixture.JSON.readTree(
+                ask(RpcFixture.request("eth_getLogs", filter.toString())).body());
         Function<JsonNode, String> summary =
                 log -> "" + log.get("transactionHash") + log.get("topics") + log.get("data");
 
