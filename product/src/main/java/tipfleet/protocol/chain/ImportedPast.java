@@ -64,11 +64,6 @@ public record ImportedPast(
         return new ImportedPast(firstHeight, ownFirstHeight, stateFrom, knownStates, imports, height);
     }
 
-    /** Whether it has a block at that height whose file is of format 2. Importing that block again must give the same file. */
-    public boolean hasFormatTwoAt(long height) {
-        return height >= (formatThreeBelow == null ? firstHeight : formatThreeBelow) && height < ownFirstHeight;
-    }
-
     public long firstSequence() {
         return firstHeight - ownFirstHeight;
     }

@@ -101,9 +101,14 @@ public final class BlockFile {
                 : new Format2Index(frames, layout, memory);
     }
 
+    /** Whether the file is of format 3 or later. */
+    public boolean hasEvents() throws IOException {
+        return layout().version() >= 3;
+    }
+
     /** Null if the file is of a format before 3. It keeps its directories in buffers from {@code memory}. */
     public @Nullable BlockEvents loadEvents(IntFunction<ByteBuffer> memory) throws IOException {
-        return layout().version() < 3 ? null : new BlockEvents(frames, info.sizeBytes(), memory);
+        return hasEvents() ? new BlockEvents(frames, info.sizeBytes(), memory) : null;
     }
 
     /** The stored form of the member, for {@link BlockMember}. It is empty if the block has none. */
