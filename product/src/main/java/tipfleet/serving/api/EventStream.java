@@ -188,10 +188,17 @@ public final class EventStream {
         if (last.endsBlock() && lacksId) {
             // A client that reconnects with no id starts at a later tip, and some libraries keep only an event's id.
             event("searched", BlockName.of(last.block()), bodies.header(tip, last.block()));
-        } else if (last.endsBlock()) {
-            out.raw(": searched\nid: " + BlockName.of(last.block()) + "\n\n");
+        } else {
+            idIfWhole(last);
         }
         return last;
+    }
+
+    /** Tells watchers that had no item in the block how far the search has come. */
+    private void idIfWhole(PaymentsRead.Part part) {
+        if (part.endsBlock()) {
+            out.raw(": searched\nid: " + BlockName.of(part.block()) + "\n\n");
+        }
     }
 
     /** An event that has begun is finished before all else, even if a fork has taken its block. The next turn tells of that. */
@@ -200,6 +207,7 @@ public final class EventStream {
         BlockHeader block = chain.stored(Objects.requireNonNull(from.locator()).last());
         PaymentsRead.Part part = new PaymentSearch(chain, accounts).inBlock(block, from.nextIndex());
         WatchAnswer.write(part, tip, out);
+        idIfWhole(part);
         return Turn.end(out, from.sentTo(part).toString(), true).finish();
     }
 

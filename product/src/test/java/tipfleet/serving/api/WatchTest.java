@@ -157,6 +157,17 @@ class WatchTest {
     }
 
     @Test
+    void aBlockOfSeveralTurnsEndsWithTheIdThatQuietWatchersGet() throws IOException {
+        moveTo(ledger.after(null, 600, 400));
+
+        Wire stream = open(WatchedLedger.query(accounts(IntStream.range(0, 100))));
+
+        assertThat(stream.fields()).containsEntry("event", "payments");
+        assertThat(stream.fields())
+                .containsEntry("id", BlockName.of(tip.header()).toString());
+    }
+
+    @Test
     void aRefusalInsideAnEventCutsItSoThatNoClientTakesIt() throws IOException {
         moveTo(ledger.after(null, 600, 400));
         Wire stream = open(WatchedLedger.query(accounts(IntStream.range(0, 100))));
