@@ -7,9 +7,9 @@ Listed by the model that added NFTs to histories.
 **Fix.** While at least half of the fleet serves, a replica reads them before it reports any block as held, for a minute at most.
 
 A burst did the same, since the reading had a low priority and fell behind. An import now reads one block itself while two or more are unread, so the backlog does not grow.
-That can add one block's reading to an import, about 0.3 s for 25 MB with many logs, by the figures in docs/indexes.md. A ledger with no `ethereum` members pays nothing.
+That can add one block's reading to an import, about 0.3 s for 25 MB with many logs. A ledger with no `ethereum` members pays nothing.
 
 **What stays.** After a restart of the whole fleet, waiting would refuse balances too, so replicas serve at once. Histories are then refused until the logs are read. Each retry carries the reading on.
-Storing the parties would end the first case. It takes a new file for each block, within the disk budget, and is not built.
+From feature level 3, [each block file stores the parties](../../block-events.md), so all of this holds only for unsealed blocks from before that level.
 
-**Test.** `CountsTest.aRestartedReplicaReadsItsLogsBeforeItServesIfAnotherServesMeanwhile` and `aBurstThatOutrunsTheReadingOfLogsLeavesACountOnlyTwoBlocksToWaitFor`.
+**Test.** `CountsTest.aRestartedReplicaParsesTheLogsOfOldFilesBeforeItServesIfAnotherServesMeanwhile` and `aBurstThatOutrunsTheParsingOfOldFilesLeavesACountOnlyTwoBlocksToWaitFor`.
