@@ -132,7 +132,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Deadlines on the link](deadlines-on-the-link.md) | A call carries the time that its gateway has left, as a duration. |
 | [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
 | [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. Bundles made a search of 2,000 evicted blocks take 0.4 s, where it took over 5. |
-| [Watching accounts](watching-accounts.md) | Watchers at one position share a call with all of their accounts, and one that is far behind merges histories. 15,000 hear in about 0.5 s, but slow other queries more than was wanted. |
+| [Watching accounts](watching-accounts.md) | Watchers at one position stand in a crowd, which makes one call and wakes only those that a block names. One that is far behind merges histories. 15,000 no longer double other queries' p99, but not every tip reaches them in 0.5 s. |
 | [Streams and subscriptions](following-the-chain.md) | They are series of stateless turns, so any replica can take the next, and a slow client holds no snapshot. |
 
 ## Ethereum

@@ -38,7 +38,22 @@ The second row's runs shared their cores with a build. Its three changes were no
 
 My wrong guess was that four clock reads and a few counters would cost 0.5%, so that every request could be timed. Trimming them gained nothing that showed. Not making the bill did.
 With all options, a profile of the first version gave the bucket 1.8% of the process, making the bill and finding its account 1.3%, and all clock reads, old and new, 3.4%. The rest was not found.
-About 2 µs a request remain. Next, try handing the trace the times that the hub has already read, and measure `--quotas` and `--slow-log` apart.
+
+### Each option apart
+
+Paired runs cannot show 1% on a busy machine, so these are the shares of a gateway's processor samples that are in bills, quotas and finding the client. They come from async-profiler, 4 s each under the same `wrk`, and leave out what the extra objects cost elsewhere.
+
+| Options | Share | Above none |
+| --- | --- | --- |
+| None | 1.7% | |
+| `--slow-log` | 3.5% | 1.8 |
+| `--quotas`, with one client | 3.7% | 2.0 |
+| A trusted proxy, with 1,000 names | 5.2% | 3.5 |
+| All three, with 1,000 names | 10.8%, and 11.8% before the changes below | 9.1 |
+
+Three changes, not measured apart, gained that one point: only a sampled bill or the slow log reads the clock, the bucket is locked by a monitor, and the usual `Ledger-Cost` line is encoded once.
+The clock was the wrong suspect, at 0.9%. With all three, finding the account takes 2.3%, naming the client 2.1% (mostly MD5, which a proxy cost before there were bills), closing the bill 2.0% and the bucket 1.9%.
+One client's whole quota costs less than the look-up alone among 1,000, so misses of the cache are the likely cause: an account is about ten objects. A flat table with each bucket in one word would mend that, but would replace Bucket4j, and was not built.
 
 ## What the browser showed
 

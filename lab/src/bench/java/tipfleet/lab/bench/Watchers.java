@@ -38,7 +38,7 @@ final class Watchers {
     private static final Duration WARM_UP = Duration.ofSeconds(5);
     private static final long MEASURED_MILLIS = 24_000;
     private static final int POSTS = 9;
-    private static final int CONNECTIONS_IN_A_ROW = 50;
+    private static final int CONNECTIONS_IN_A_ROW = 12;
     private static final HttpClient HTTP = HttpClient.newHttpClient();
 
     /** One tip, as the streams heard of it. */
