@@ -38,7 +38,8 @@ record ParsedRequest(
 
     ParsedRequest {
         // JSON-RPC at the root goes on as /rpc, which is the only path that a replica of release 0.8.0 knows for it.
-        target = route instanceof Route.Rpc && !target.startsWith("/rpc") ? "/rpc" + target.substring(1) : target;
+        boolean atRoot = route instanceof Route.Rpc && target.startsWith("/") && !target.startsWith("/rpc");
+        target = atRoot ? "/rpc" + target.substring(1) : target;
         body = route instanceof Route.Translated translated ? translated.calls() : body;
         // A stream keeps its request, and its route has the accounts in less than half of the room.
         target = route instanceof Route.Stream stream && stream.accounts() != null ? "/v1/stream" : target;
