@@ -11,9 +11,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.query.BlockName;
 
-/**
- * What a route parses. A mistake throws {@link IllegalArgumentException}, as in {@link Parameters}.
- */
+/** What a route parses. A mistake throws {@link IllegalArgumentException}, as in {@link Parameters}. */
 final class RestTarget {
     private static final String AT = "at";
 

@@ -25,7 +25,7 @@ public record Turn(ByteBuffer bytes, String position, boolean behind) {
         while (body.get(end) != '\n') {
             end--;
         }
-        // In bulk: a decoder took a fifth of the time of a gateway with 15,000 streams.
+        // It is copied in bulk, since a charset's decoder is slow and this runs for every turn of every stream.
         byte[] position = new byte[body.limit() - end - 2];
         body.get(end + 2, position);
         return new Turn(body.slice(0, end), new String(position, US_ASCII), body.get(end + 1) == '+');

@@ -82,7 +82,7 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
         }
     }
 
-    /** The matches of a pattern.  A token's row cannot say that its transaction failed, so it is left out. */
+    /** The matches of a pattern. A token's row cannot say that its transaction failed, so it is left out. */
     record Events<T>(EventPattern<T> pattern) implements Source<T> {
         @Override
         public Page<Placed<T>> page(Paging paging, ChainView chain) {

@@ -92,9 +92,8 @@ final class SplitRequest {
         }
     }
 
-    int count(Destination destination) {
-        return (int)
-                steps.stream().filter(step -> step.destination() == destination).count();
+    boolean has(Destination destination) {
+        return steps.stream().anyMatch(step -> step.destination() == destination);
     }
 
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory, RequestTrace trace)

@@ -150,10 +150,10 @@ public final class Upstream implements AutoCloseable {
         /** Does the waiting, and returns what is left for the loop to do. */
         private Runnable outcome(Call call, Recipient recipient) {
             SplitRequest request = new SplitRequest(Request.parse(call.body().array()), methods);
-            boolean needsNode = request.count(Destination.PINNED) + request.count(Destination.PASSED) > 0;
+            boolean needsNode = request.has(Destination.PINNED) || request.has(Destination.PASSED);
             // A node that hangs must not take away what the replicas can answer.
             Runnable without = needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
-            if (!needsNode && request.count(Destination.LOCAL_OR_POOL) == 0) {
+            if (!needsNode && !request.has(Destination.LOCAL_OR_POOL)) {
                 return without;
             }
             return withRoom(call, recipient, without, memory -> {

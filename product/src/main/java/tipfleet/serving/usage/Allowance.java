@@ -21,8 +21,7 @@ final class Allowance {
     Allowance(long quota, TimeMeter clock) {
         this.quota = quota;
         bucket = Bucket.builder()
-                // The lock-free bucket copies its state at each request, and the other's lock is two more misses of the
-                // cache.
+                // This object's lock guards it. The library's own ways cost a copy or two cache misses a request.
                 .withSynchronizationStrategy(SynchronizationStrategy.NONE)
                 .withCustomTimePrecision(clock)
                 .addLimit(limit -> limit.capacity(quota).refillGreedy(quota, Duration.ofSeconds(PERIOD_SECONDS)))
