@@ -10,12 +10,12 @@ import tipfleet.protocol.ledger.Transaction;
 
 /** Writes format 2, on which format 3 builds. {@link Format2Index} describes its indexes. */
 sealed class Format2Encoder extends Encoder permits Format3Encoder {
-    int version() {
-        return 2;
-    }
-
     Format2Encoder(BlockHeader header, long expectedBytes) {
         super(header, expectedBytes);
+    }
+
+    int version() {
+        return 2;
     }
 
     @Override

@@ -104,7 +104,7 @@ final class TermTableWriter {
         return table.finish();
     }
 
-    /** The entries by their terms in order. It notes where each term's end. */
+    /** The entries by their terms in order. It notes where each term's entries end. */
     private long[] groupByTerm() {
         for (int i = 0; i < count; i++) {
             ends[owners[i]]++;

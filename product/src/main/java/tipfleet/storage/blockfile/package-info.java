@@ -36,7 +36,8 @@
  * of about eight entries. An entry is a 16-bit tag and a position (4), and a reader compares the hash in each
  * transaction whose tag matches.
  *
- * <p>The log filter holds the addresses and topics of the block's logs, and {@code eth_getLogs} skips blocks by it. {@link tipfleet.storage.blockfile.BlockMember} describes it in both versions.
+ * <p>The log filter holds the addresses and topics of the block's logs, and {@code eth_getLogs} skips blocks by it.
+ * {@link tipfleet.storage.blockfile.BlockMember} describes it in both versions.
  *
  * <p>A replica keeps the account table's directory and the hash index in memory while the block is recent. They take
  * about 3% of the file's size.

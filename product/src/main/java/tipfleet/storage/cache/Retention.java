@@ -27,7 +27,8 @@ import tipfleet.storage.run.SortedRun;
  *
  * <ol>
  *   <li>recent headers, of {@link Rank#HEADERS};
- *   <li>the balances of this replica's shards, bases of lists that have one part, and the old headers and waiting hashes of which it is the first owner. These and the next five are {@link Rank#OWN_PARTS};
+ *   <li>the balances of this replica's shards, bases of lists that have one part, and the old headers and waiting hashes of which it is the
+ *       first owner. These and the next five are {@link Rank#OWN_PARTS};
  *   <li>sharded parts of which it is the first owner, and then the second;
  *   <li>its later copies of hashes and old headers;
  *   <li>other owners' balances;

@@ -9,7 +9,6 @@ import tipfleet.protocol.ledger.Address;
 
 /** Under each address, the tokens that it has sent or received. A run keeps each at the first height where it has it, and at later ones too if the account has very many. */
 public final class AssetIndex extends Index {
-
     AssetIndex() {
         super("ASSETS", 21, Address.BYTES, MergeRule.REDUCED, Sharding.BY_ADDRESS, DiskRank.OWNERS);
     }

@@ -151,7 +151,7 @@ public final class Refiller {
         lacksShare = plannedBytes() > local.bytes()
                 && !toDownload.isEmpty()
                 && toDownload.getFirst().tier() != Retention.SPARE;
-        // Its keys' calls then go to the other owners, so it needs its time more for blocks than for balances.
+        // While other owners answer for its keys, a replica catches up with blocks before it fetches balances.
         boolean othersAnswer = duties.isShared() && !duties.isActive() && (duties.othersServe() || pace.isAmongMany());
         lastEssentialTier = lacksShare && othersAnswer ? Retention.HEADERS : Retention.EVERYONE;
         boolean firstCopy = !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;

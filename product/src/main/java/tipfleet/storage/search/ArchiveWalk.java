@@ -56,7 +56,7 @@ final class ArchiveWalk extends RunWalk<ArchiveWalk.UnreadPartException> {
     private final Places places;
     private final QueryReads reads;
 
-    /** @param askedAhead a base's need that went with the owners' search. Its limit is that of before their findings */
+    /** @param askedAhead a base's need that went with the owners' search. Their findings have not been taken off its limit */
     ArchiveWalk(
             Search search,
             Catalog catalog,

@@ -4,8 +4,8 @@ import tipfleet.storage.duty.Duties;
 import tipfleet.storage.duty.HistoryTiming;
 
 /**
- * Keeps a replica that has restarted out of service until it has parsed the logs of its unsealed blocks from before format 3, which every history and count needs. Unless others
- * carry the load meanwhile, it is better to serve all else at once. Any thread may use it.
+ * Keeps a replica that has restarted out of service until it has parsed the logs of its unsealed blocks from before format 3, which every
+ * history and count needs. Unless others carry the load meanwhile, it is better to serve all else at once. Any thread may use it.
  */
 final class EventsWarmUp {
     private static final int PATIENCES = 6;

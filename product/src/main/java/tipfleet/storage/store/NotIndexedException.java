@@ -9,7 +9,7 @@ import tipfleet.storage.run.Gap;
 public final class NotIndexedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    /** The highest height of the gap, if the index is {@link Indexes#TOPICS}. Only an operator has that filled in, so a retry is no use. */
+    /** The highest height of the gap, if the index is {@link Indexes#TOPICS}. That is filled in only on an operator's order, so a retry is no use. */
     public final @Nullable Long topicsLackTo;
 
     public NotIndexedException(Index kind, Gap gap) {

@@ -87,7 +87,6 @@ final class SealedCounts {
         if (postings == null || !postings.hasMembers()) {
             return 0;
         }
-
         BitSet derived = new BitSet();
         try {
             files.reader(question.block())

@@ -23,8 +23,9 @@ import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.QueryReads;
 
 /**
- * The {@link BlockEvents} of those of the window's blocks whose files lack them, as during an upgrade. A search for a rare key needs them all, so a background task reads each block as it
- * arrives, and a query reads only one that the task has not come to. Any thread may use it, and one calls {@link #step}.
+ * Parses and keeps the {@link BlockEvents} of the window's blocks whose files lack them, as during an upgrade. A search for a rare key needs
+ * them all, so a background task reads each block as it arrives, and a query reads only one that the task has not come to. Any thread may use
+ * it, and one calls {@link #step}.
  */
 final class WindowEvents {
     private static final Logger LOG = LoggerFactory.getLogger(WindowEvents.class);
@@ -84,7 +85,6 @@ final class WindowEvents {
                             Thread.yield();
                         }
                     }));
-
         } catch (IOException e) {
             files.noteFailure(block, e);
             throw e;
@@ -126,7 +126,6 @@ final class WindowEvents {
                 .collect(Collectors.toSet());
         tried.retainAll(blocks);
         read.asMap().keySet().retainAll(blocks);
-
         BlockInfo next = blocks.stream()
                 .filter(block -> !tried.contains(block) && files.isLocal(block))
                 .max(Comparator.comparingLong(BlockInfo::height))
