@@ -82,7 +82,12 @@ Each step alone, on one warm thread, in ms for the busy block:
 
 - The writer first kept its terms in a `HashMap`. A block of nothing but transfers between strangers then needed over 450 MB of heap for a post of 25 MB, where 0.8.0 needs under 200. With arrays it needs
   under 375. Such a block's file is four times its post, and twice what it was.
--
+- Parsing a file of format 2 was taken to be safe on any number of threads. An 82 MB post of 1.3 million transfers between strangers, stored by 0.8.0, ran a replica out of its 1 GB
+  heap soon after the upgrade, while queries and the window's task both asked for it. Parses now share half of the heap by their files' sizes, and the result is not copied.
+- An indexed search was taken never to read more than a scan. It picks transactions by one topic, and a scan skips blocks by all. With 140 transactions of 1 MB that had only the last topic,
+  one tip gave `[]` before `tipfleet index` and -32003 after it. Such an error now names no block. Making both agree would need a second budget for reads in vain, in batches too.
+- The record of finished imports was taken to tell each file's format. An import that had published its catalog before level 3 could then not be finished, and a repeat took over
+  files of format 2 from its notes while it recorded format 3. An unfinished import's first file is now read, and a note's digest covers the format.
 - A topic's entry has a group for each contract, and a search read the whole entry. That is cheap once, but an indexer pairs one event with up to 1,000 contracts, and each pair read 50 KB again.
   A pair with a common term now takes its contract's transactions if they are few.
 

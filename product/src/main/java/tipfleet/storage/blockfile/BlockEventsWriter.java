@@ -4,7 +4,6 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,7 @@ public final class BlockEventsWriter {
     public BlockEvents inMemory() throws IOException {
         ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(complete()));
         write(new FrameWriter(out, header.hash()), out);
-        ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(out.array(), out.position()));
+        ByteBuffer bytes = out.flip();
         var frames = new FrameReader((position, into) -> bytes.get((int) position, into), header.hash(), bytes.limit());
         return new BlockEvents(frames, bytes.limit(), ByteBuffer::allocate);
     }

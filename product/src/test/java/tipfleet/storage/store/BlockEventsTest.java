@@ -10,11 +10,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -182,6 +185,30 @@ class BlockEventsTest {
                         .map(line -> RpcFixture.bytes(line).array())
                         .toList())
                 .abbreviated();
+    }
+
+    @Test
+    void oldBlocksThatWouldNotFitTheHeapTogetherAreParsedInTurn() throws Exception {
+        EncodedBlock small = EncodedBlock.of(new TokenLedger().next(1), FeatureLevel.TWO);
+        BlockInfo asIfLarge = new BlockInfo(
+                small.info().header(),
+                Runtime.getRuntime().maxMemory() / 4,
+                small.info().digest());
+        BlockFile file = new BlockFile(
+                asIfLarge,
+                (position, into) -> small.bytes().get((int) position, into, 0, (int)
+                        Math.min(into.length, small.info().sizeBytes() - position)));
+        FutureTask<BlockEvents> second = new FutureTask<>(() -> ParsedEvents.of(file, () -> {}));
+
+        ParsedEvents.of(file, () -> {
+            Thread thread = Thread.ofPlatform().start(second);
+            while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            assertThat(second).isNotDone();
+        });
+
+        assertThat(second.get().hasMembers()).isTrue();
     }
 
     private BlockFile file(Block block, int level) {
