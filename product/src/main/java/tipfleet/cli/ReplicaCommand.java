@@ -14,6 +14,7 @@ import tipfleet.serving.replica.ReplicaLoops;
 import tipfleet.serving.replica.ReplicaSettings;
 import tipfleet.serving.replica.RestartingReplica;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.blockfile.DigestWarmUp;
 import tipfleet.storage.store.StoreSettings;
 
 @Command(name = "replica", description = "Run a replica, which imports blocks and answers queries.")
@@ -27,6 +28,7 @@ final class ReplicaCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        DigestWarmUp.run();
         Priorities.lowerCompiler();
         ReplicaSettings settings = replica.settings(node.id(), node.data(), node.port(), StoreSettings.DEFAULT);
         Network network = node.network();
