@@ -1,7 +1,7 @@
 package tipfleet.serving.answer;
 
 /**
- * Hears what a client's request waits for and uses on its way through a gateway. It decides nothing, so pure code may tell it. Whichever thread
+ * Hears what a client's request waits for and uses on its way through a gateway. It decides nothing but {@link #plansNodeCalls}, so pure code may tell it the rest. Whichever thread
  * has the call tells it, one at a time.
  */
 public interface RequestTrace {
@@ -26,8 +26,14 @@ public interface RequestTrace {
 
     default void asked(String replicaId) {}
 
-    /** One of its calls is next to go to the upstream node. Those that a refusal forestalls are never told. */
+    /** So many calls are to go to the upstream node. Throws a {@code RefusalException} if its client may not make them now. */
+    default void plansNodeCalls(int calls) {}
+
+    /** One of the planned calls is next to go. */
     default void callsNode() {}
+
+    /** No more of the planned calls will be made. */
+    default void leavesNode() {}
 
     /** So many accounts have been searched for in a stream's turn that it shared with no other. */
     default void searchedFor(int accounts) {}

@@ -50,6 +50,9 @@ record TokenAmount(TokenCall call, String header, @Nullable Long chainId) implem
     /** A contract that gives no amount has not said 0. */
     private Answer amount(Tokens tokens) {
         JsonNode amount = tokens.fetchOne(call);
+        if (amount.isMissingNode()) {
+            return Envelopes.error("The upstream node keeps no state that old; give a newer tag");
+        }
         return amount.isNull()
                 ? Envelopes.error("The contract gives no such amount at that block")
                 : new Answer(

@@ -2,6 +2,7 @@ package tipfleet.serving.upstream;
 
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +34,12 @@ enum CallFailure {
     /** Anvil and reth begin so whenever the code has halted, and then name the reason, unless that is a fault of their own. */
     private static final Pattern HALTED = Pattern.compile("EVM error:? (?!Fatal)[A-Z]\\w+.*");
 
+    private static final Pattern REVERT_DATA = Pattern.compile("(?i)(?:revert(?:ed)?:? *)?(0x\\w*)");
+
+    /** What nodes say of a revert that has no data. */
+    private static final Pattern NO_REASON =
+            Pattern.compile("(?i)(EVM ?error:? *|VM execution error\\.?)?(execution )?(revert(ed)?)?");
+
     private static final int REVERTED = 3;
     private static final int FAILED = -32000;
 
@@ -54,12 +61,12 @@ enum CallFailure {
         if (said.equals(UpstreamNode.TOO_LARGE_MESSAGE)) {
             return Optional.of(error);
         } else if (error.path("code").intValue(0) == REVERTED) {
-            return Optional.of(reverted(REVERTED, said, data));
+            return Optional.of(reverted(said, data));
         }
         return Stream.of(values())
                 .filter(failure -> failure.begins(said) || failure.begins(data))
                 .findFirst()
-                .map(failure -> failure == REVERT ? reverted(FAILED, said, data) : error(FAILED, failure.message))
+                .map(failure -> failure == REVERT ? reverted(said, data) : error(FAILED, failure.message))
                 .or(() -> HALTED.matcher(said).matches()
                         ? Optional.of(error(FAILED, "execution halted"))
                         : Optional.empty());
@@ -69,13 +76,21 @@ enum CallFailure {
         return words.matcher(text.replaceAll("[^A-Za-z]", "")).lookingAt();
     }
 
+    /** Whether that error is a revert whose data the node has withheld, so that another node would give other bytes. */
+    static boolean lacksData(JsonNode error) {
+        return error.path("code").intValue(0) == REVERTED && !error.has("data");
+    }
+
     /** A node that has decoded the contract's reason, and gives no data, keeps its words. */
-    private static JsonNode reverted(int code, String said, String data) {
-        int start = data.indexOf("0x");
-        if (start < 0 && said.contains(":")) {
-            return error(code, said);
+    private static JsonNode reverted(String said, String data) {
+        Matcher given = REVERT_DATA.matcher(data);
+        boolean hasHex = given.matches();
+        if (!hasHex && !NO_REASON.matcher(data).matches()) {
+            return error(REVERTED, said + ": " + data);
+        } else if (!hasHex && !NO_REASON.matcher(said).matches()) {
+            return error(REVERTED, said);
         }
-        String hex = start < 0 ? "0x" : data.substring(start).toLowerCase(Locale.ROOT);
+        String hex = hasHex ? given.group(1).toLowerCase(Locale.ROOT) : "0x";
         String reason = RevertReason.of(hex).map(text -> ": " + text).orElse("");
         return error(REVERTED, REVERT.message + reason).put("data", hex);
     }

@@ -37,9 +37,8 @@ final class NodeTokens implements Tokens {
     /** Well within the largest reply, whose size also depends on how a node writes its JSON. */
     private static final int MOST_BYTES = 1_000_000;
 
-    private static final Refused FAILED = new Refused(
-            "upstream_failed",
-            "the upstream node did not run a token's code at that block; retry, unless it keeps no state that old");
+    private static final Refused FAILED =
+            new Refused("upstream_failed", "the upstream node did not run a token's code at that block; retry");
 
     private record Fetched(TokenCall call, JsonNode value, boolean ofBlock) {}
 
@@ -66,6 +65,7 @@ final class NodeTokens implements Tokens {
                 .filter(call -> !values.containsKey(call))
                 .toList();
         memory.keep(lacking.size() * READ_BYTES);
+        trace.plansNodeCalls(lacking.size());
         lacking.stream()
                 .peek(_ -> trace.callsNode())
                 .gather(Gatherers.mapConcurrent(NodeCalls.AT_ONCE, this::run))
@@ -92,8 +92,10 @@ final class NodeTokens implements Tokens {
                 .put("data", call.data())
                 .put("gas", GAS);
         try {
-            CallOutcome outcome = node.byHash(new Call(params.numberNode(0), "eth_call", params), block, tip);
-            return new Fetched(call, call.valueOf(returned(outcome)), !node.mayBeAnvil());
+            NodeCalls.Attempt attempt = node.byHash(new Call(params.numberNode(0), "eth_call", params), block, tip);
+            return attempt.isPruned()
+                    ? new Fetched(call, JsonNodeFactory.instance.missingNode(), false)
+                    : new Fetched(call, call.valueOf(returned(attempt.outcome())), !node.mayBeAnvil());
         } catch (InterruptedException e) {
             // Another call of the request has been refused, or the gateway is stopping.
             throw new CancellationException();

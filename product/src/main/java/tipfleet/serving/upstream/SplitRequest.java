@@ -61,7 +61,11 @@ final class SplitRequest {
 
     /** An entry, and the place in the replicas' batch of what they are asked about it, if anything. */
     private record Step(
-            Entry entry, Destination destination, @Nullable Integer place) {}
+            Entry entry, Destination destination, @Nullable Integer place) {
+        boolean callsNode() {
+            return destination == Destination.PINNED || destination == Destination.PASSED;
+        }
+    }
 
     /**
      * @param rendered the reply; null if the replicas' stands
@@ -98,6 +102,7 @@ final class SplitRequest {
 
     Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory, RequestTrace trace)
             throws InterruptedException {
+        trace.plansNodeCalls((int) steps.stream().filter(Step::callsNode).count());
         ReplicaReplies local =
                 forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas), position());
         if (local != null && local.replies().size() < forReplicas.size()) {
@@ -108,7 +113,7 @@ final class SplitRequest {
         // A sender's transactions must reach the node in the order of their nonces.
         steps.stream()
                 .peek(step -> {
-                    if (step.destination() == Destination.PINNED || step.destination() == Destination.PASSED) {
+                    if (step.callsNode()) {
                         trace.callsNode();
                     }
                 })

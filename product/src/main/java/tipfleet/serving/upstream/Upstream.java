@@ -192,6 +192,7 @@ public final class Upstream implements AutoCloseable {
                 LOG.error("a request for the upstream node failed", e);
                 return () -> recipient.refused(Refusals.FAILED);
             } finally {
+                call.trace().leavesNode();
                 slots.add(call.client(), -1);
             }
         }

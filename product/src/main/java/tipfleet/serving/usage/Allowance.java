@@ -41,6 +41,17 @@ final class Allowance {
         }
     }
 
+    /** For a request that has paid a little to be let in. It may go on unless others have meanwhile run a period's quota into debt. */
+    synchronized boolean trySpendMore(long paid, long cost) {
+        boolean allowed = bucket.getAvailableTokens() + paid > -quota;
+        spend(allowed ? cost : 0);
+        return allowed;
+    }
+
+    synchronized void giveBack(long cost) {
+        bucket.addTokens(cost);
+    }
+
     /** Streams may run a period's quota into debt, so that their client's other requests are refused before they are. */
     synchronized boolean allowsTurn() {
         return bucket.getAvailableTokens() > -quota;

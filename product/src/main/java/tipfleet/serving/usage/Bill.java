@@ -3,6 +3,7 @@ package tipfleet.serving.usage;
 import java.nio.ByteBuffer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.RequestTrace;
@@ -16,7 +17,7 @@ import tipfleet.serving.rpc.RpcCost;
  * What one request costs its client, and what it waits for. Its event loop owns it, but for what a {@link RequestTrace} hears.
  *
  * <p>What the request shows of its cost is taken from the allowance before any work is done, so requests that are sent together cannot all pass on the
- * same unit. Calls to the upstream node are taken as they are made, and bytes with the answer.
+ * same unit. Calls to the upstream node are taken before the first is made, and those that are never made are given back. Bytes are taken with the answer.
  */
 public final class Bill implements RequestTrace {
     /** The message repeats the code, since JSON-RPC has only a number for that. */
@@ -54,6 +55,10 @@ public final class Bill implements RequestTrace {
     private int shownCost;
 
     private long laterCost;
+
+    /** What has been taken for calls of the node that are yet to be made. */
+    private long plannedCost;
+
     private boolean admitted;
     private boolean ended;
 
@@ -146,8 +151,33 @@ public final class Bill implements RequestTrace {
     }
 
     @Override
+    public void plansNodeCalls(int calls) {
+        if (calls == 0 || account == null || allowance == null) {
+            return;
+        }
+        long cost = (long) calls * UNITS_PER_NODE_CALL;
+        if (laterCost > 0) {
+            // Its work at the node has begun, and a refusal would waste that.
+            allowance.spend(cost);
+        } else if (!allowance.trySpendMore(shownCost(), cost)) {
+            account.usage().refusals().increment();
+            throw new RefusalException(OVER_QUOTA);
+        }
+        plannedCost += cost;
+    }
+
+    @Override
     public void callsNode() {
-        charge(UNITS_PER_NODE_CALL);
+        plannedCost -= UNITS_PER_NODE_CALL;
+        laterCost += UNITS_PER_NODE_CALL;
+    }
+
+    @Override
+    public void leavesNode() {
+        if (allowance != null && plannedCost > 0) {
+            allowance.giveBack(plannedCost);
+        }
+        plannedCost = 0;
     }
 
     @Override

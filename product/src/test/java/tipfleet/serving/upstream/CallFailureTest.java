@@ -55,6 +55,16 @@ class CallFailureTest {
         }
     }
 
+    @Test
+    void aReasonInPlaceOfTheDataIsNotTakenForData() {
+        JsonNode error = fixed(-32015, "VM execution error", "revert: not 0xabc");
+
+        assertThat(error.path("message").stringValue()).endsWith("not 0xabc");
+        assertThat(error.has("data")).isFalse();
+        assertThat(fixed(-32015, "VM execution error", "revert").path("data").stringValue())
+                .isEqualTo("0x");
+    }
+
     private static String error(String reason) {
         return "0x08c379a0" + string(reason.getBytes(UTF_8)).substring(2);
     }

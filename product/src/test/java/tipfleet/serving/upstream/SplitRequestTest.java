@@ -283,6 +283,22 @@ class SplitRequestTest {
         assertThat(named).isEqualTo(TIP);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "3, 'execution reverted: sold out'",
+        "-32000, 'execution reverted: sold out'",
+        "-32000, Execution reverted (sold out)"
+    })
+    void aRevertsReasonWithoutItsDataNamesNoBlock(int code, String message) throws InterruptedException {
+        failCalls(code, message);
+
+        JsonNode error = answer(1, "eth_call", "{}").at("/0/error");
+
+        assertThat(error.path("code").intValue()).isEqualTo(3);
+        assertThat(error.path("message").stringValue()).isEqualTo(message);
+        assertThat(named).isNull();
+    }
+
     /** It may take the node as long as it allows, and may not come at any other block. */
     @Test
     void anUnfamiliarFailureIsPassedOnAfterTheCallHasRunTwice() throws InterruptedException {

@@ -30,6 +30,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.runtime.net.Mappers;
@@ -213,6 +214,7 @@ class TokensTest {
     @ValueSource(
             strings = {
                 "execution reverted",
+                "execution reverted: sold out",
                 "invalid opcode: INVALID",
                 "EVM error InvalidJump",
                 "out of gas",
@@ -313,6 +315,57 @@ class TokensTest {
                 .contains("upstream");
 
         assertThat(get("/v1/tip").status()).isEqualTo(200);
+    }
+
+    @Test
+    void listsThatAreSentTogetherCannotAllOverdrawTheQuota() throws IOException {
+        replica.gate.moveTo(A7, A8, nine(100));
+        gateway.quotas.set(Map.of("127.0.0.1", 10L));
+        gateway.holdingPolls = true;
+        long before = gateway.gateway.requests();
+        try (Wire one = new Wire(gateway.port());
+                Wire other = new Wire(gateway.port())) {
+            one.send(Wire.request("GET", LIST));
+            other.send(Wire.request("GET", LIST));
+            TestServer.eventually().until(() -> gateway.gateway.requests() >= before + 2);
+            gateway.holdingPolls = false;
+
+            assertThat(List.of(one.read().status(), other.read().status())).containsExactlyInAnyOrder(200, 429);
+        }
+        assertThat(calls).hasSize(300);
+    }
+
+    @Test
+    void aStateThatTheNodeHasPrunedIsAnErrorButItsOutageIsARefusal() throws IOException {
+        List<Block> chain = new ArrayList<>(List.of(A7, A8, NINE));
+        for (int height = 10; height < 140; height++) {
+            chain.add(new Block(
+                    height,
+                    Hash.parse("0x" + word(height)),
+                    chain.getLast().hash(),
+                    0,
+                    List.of(),
+                    List.of(),
+                    Bytes.wrap("{}".getBytes(UTF_8))));
+        }
+        replica.gate.moveTo(chain.toArray(Block[]::new));
+        node.script = (method, params) -> {
+            if (params.toString().contains("blockHash")) {
+                throw new RpcError(-32000, "historical state is not available");
+            }
+            return reply(method, params);
+        };
+
+        Response old = get(BALANCE + "&tag=8");
+        assertThat(old.status()).isEqualTo(200);
+        assertThat(old.at("/result")).contains("newer tag");
+        assertThat(old.headers()).doesNotContainKey("Ledger-Block");
+        assertThat(get(BALANCE + "&tag=138").status()).isEqualTo(429);
+
+        node.script = (_, _) -> {
+            throw new RpcError(-32000, "daily request limit reached");
+        };
+        assertThat(get(BALANCE + "&tag=8").status()).isEqualTo(429);
     }
 
     private void assertAllRefused() throws IOException {

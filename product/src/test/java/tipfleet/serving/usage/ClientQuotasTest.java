@@ -88,8 +88,10 @@ class ClientQuotasTest {
         Bill call = bill("alice", Sender.UNSAID, BALANCE, Bill.Kind.REQUEST);
         call.admit();
 
+        call.plansNodeCalls(100);
         call.callsNode();
         call.unanswered("cancelled");
+        call.leavesNode();
 
         assertThat(admitted("alice", 20)).isEqualTo(4);
     }
