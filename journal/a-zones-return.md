@@ -64,8 +64,69 @@ After a pause of 50 s, the zone held the newest block after 17 s (half) and 27 s
 | It fetched 1.2 GB of balances and hashes first | Its runs at the end | While other owners answer, it needs only the headers |
 | No block was whole within 3 s, so it began eight more, and after 4 s fetched from the archive too. The next catalog then made the unfinished ones needless | 16 downloads were open, and the count of settled blocks stood still for 35 s | Chunks count as progress. An abandoned block no longer holds up those behind it meanwhile |
 
-These have run only on one machine, where seven wiped replicas served after 17 to 23 s, with 3 MB blocks. They cannot meet 30 s on such hosts while sealing is that late: 2 GB of blocks take 50 s or more.
+These first ran on one machine, where seven wiped replicas served after 17 to 23 s, with 3 MB blocks. They cannot meet 30 s on such hosts while sealing is that late: 2 GB of blocks take 50 s or more.
 That needs prompt sealing, or a replica that holds an old block by its index alone, as it does an offloaded one.
+
+## Where an empty replica's 94 s went
+
+With those changes, 15 of 45 real replicas returned with empty disks at the peak. The first served 55 s after the wipe, half after 94 s, and six not in 120 s.
+Each took up the last catalog within 13 s, and then lacked 67 blocks, or 1.75 GB, while the ledger grew by 13 MB/s. Little was wasted: one that finished received 3.2 GB, for about 125 blocks.
+So the time is 1.75 GB over the amount by which a replica outruns the ledger, and they took in only about 20 to 50 MB/s.
+
+**They digested blocks with unoptimised code.** Only the optimising compiler uses the processor's SHA instructions.
+
+| SHA-256 of chunks, on one core of our machine | MB/s |
+| --- | --- |
+| The quick compiler, while it profiles | 26 |
+| The quick compiler | 60 to 85 |
+| The optimising compiler | 600 to 1,100 |
+
+That compiler runs at nice 10, and a replica that catches up has no idle time. In one profile of that period, SHA-256's plain Java took five times as long as its instructions.
+The thirteen replicas that had a core to themselves fell into two groups:
+
+| The optimising compiler's time in the first minute | Replicas | Seconds of hashing files for peers, and of taking blocks from the archive | Had all settled blocks after |
+| --- | --- | --- | --- |
+| 6.2 to 9.5 s | 7 | 0.2 to 1.8 | 52 to 81 s |
+| 2.1 to 3.1 s | 6 | 7.1 to 11.6 | 72 s, 105 s, and four not at all |
+
+The slow ones also fed the others. They turned to the archive when their downloads seemed stuck, which left the compiler still less.
+
+A replica now digests 16 MB before it does anything else, and lowers the compiler only afterwards. That takes 0.1 to 0.3 s, and the rate had risen within the first 7 MB in all six starts.
+We wiped one replica of two, and started it on one core with its ahead-of-time cache. It needed 460 MB of blocks, most of them from a folder archive, and the ledger stood still. The runs alternated.
+
+| Seconds from the start until it serves | Without | With |
+| --- | --- | --- |
+| Alone on its core | 7.9, 7.2, 8.3 | 4.0, 3.9, 4.1 |
+| Beside a busy loop | 11.5, 13.2, 12.0 | 5.7, 5.2, 4.9 |
+
+The threads that take blocks in used 0.8 to 1.0 s, where they had used 4.4 to 6.5. **This has not run on real hosts, nor with a whole zone.**
+
+### What is left
+
+To serve in 30 s with that backlog, a replica must take in about 85 MB/s from its fifth second, and pass most of it on. The best one managed about 50, with the kernel's work on packets taking a quarter of these cores.
+So we do not expect the warm-up alone to meet 30 s. The backlog must shrink too. It is 16 unsettled heights, 0 to 32 of an incomplete segment, and those that come while a segment is being sealed.
+
+| Segment | From its last block's settling until it was sealed |
+| --- | --- |
+| A zone was returning from a pause, and the publisher shared its core with a busy loop | 85 s |
+| A zone was away or empty | Up to 92 s, of which 13 s were spent waiting for the segment before |
+| The next | Over 65 s, when the run ended |
+
+A segment comes every 69 s, so sealing barely keeps up at the peak, although it takes only 4 to 6% of a core. Its steps come one after another:
+1. Every owner cuts, which is 2 to 4 s of processor time. At a tenth of a core, with pauses while blocks arrive, that should take 30 to 40 s.
+2. Only then does the one publisher read 800 MB back for the parity. That took about 2.3 s of its processor, and the code expects 32 s on a busy host.
+3. It lists the parts, and waits 10 s or more for each owner's turn if any is missing.
+
+No node logs these steps, so their shares are estimates. The publisher is known only from its threads' times.
+
+| Next step, none of them built | Expected gain | What to watch |
+| --- | --- | --- |
+| Write the parity during the cut, on another thread or replica | Up to 30 s of sealing, or 0.4 GB | The publisher must still confirm it before the catalog |
+| Scan more of a segment before it is complete, or cut at a fifth of a core | Up to 15 s, or 0.2 GB | All replicas cut at once, so the p99 pays |
+| Hold a settled, archived block by its index alone, as an offloaded one is held | Only the 16 unsettled blocks, 0.4 GB, and the indexes would be left. That is about 15 s at 50 MB/s, whatever sealing does | It changes what "holds" rests on, so it needs the model. An index must be verified without the whole file, queries would read the archive meanwhile, and the replica could not cut its parts |
+| A native SHA-256 from a library | No warm-up, and no copy of each chunk to the heap | A native library for each platform |
+
+Only the third meets 30 s at every point of a segment, with slack. With instant sealing the backlog would still be 0.4 to 1.25 GB, or up to 39 s at 50 MB/s.
 
 ## Options that we left
 
