@@ -2,6 +2,7 @@ package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,6 +85,13 @@ class RollingUpgradeIT {
             UpFleet.eventually(
                     () -> Files.readString(directory.resolve("fleet/archive").resolve(ArchiveKeys.MARKER)),
                     marker -> marker.startsWith("tipfleet archive " + FeatureLevel.SUPPORTED));
+            for (String role : roles) {
+                // Each node hears of the level, and replaces the old release's label, in its own time.
+                File folder = fleet.data(fleet.ids(role).getFirst()).toFile();
+                UpFleet.eventually(
+                        () -> List.of(folder.list()),
+                        names -> names.stream().noneMatch(name -> name.startsWith("tipfleet+4+")));
+            }
             fleet.ids().forEach(fleet::kill);
             assertTheOldReleaseRefusesTheFolders();
             assertTheOldToolsRefuse(directory.resolve("fleet/archive"), tip, directory.resolve("copy"));

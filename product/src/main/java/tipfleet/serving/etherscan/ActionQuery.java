@@ -21,12 +21,8 @@ import tipfleet.serving.query.Lookup;
 import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.query.ReadLimitException;
 
-/**
- * An action that a replica answers from the tip.
- *
- * @param listsTokens whether its rows have {@link TokenFields}
- */
-record ActionQuery<T>(ActionRead<T> read, boolean listsTokens) implements Route.Query<T> {
+/** An action that a replica answers from the tip. */
+record ActionQuery<T>(ActionRead<T> read) implements Route.Query<T> {
     @Override
     public Answer answer(ChainView chain, String position, Bodies bodies) {
         if (read.chainId() != null && !isChain(read.chainId(), chain)) {
@@ -56,7 +52,7 @@ record ActionQuery<T>(ActionRead<T> read, boolean listsTokens) implements Route.
 
     @Override
     public @Nullable BiFunction<@Nullable BlockName, Answer, RpcStep> completion() {
-        return listsTokens ? TokenFields::complete : null;
+        return read.listsTokens() ? TokenFields::complete : null;
     }
 
     @Override

@@ -38,7 +38,7 @@ final class Actions {
             case "account token1155tx" -> tokens(form, TransferKind.ERC1155);
             case "account tokenbalance" -> TokenAmount.parse(TokenCall.balance(contract(form), address(form)), form);
             case "stats tokensupply" -> TokenAmount.parse(TokenCall.Getter.SUPPLY.of(contract(form)), form);
-            default -> new ActionQuery<>(read(action, form), false);
+            default -> new ActionQuery<>(read(action, form));
         };
     }
 
@@ -103,7 +103,7 @@ final class Actions {
         Address asset = form.get("contractaddress", Address::parse);
         Address account = asset == null || form.has("address") ? address(form) : null;
         return new ActionQuery<>(
-                new ActionRead<>(transfers(form, account, asset, kind), ActionResults::tokens, form.chainId()), true);
+                new ActionRead<>(transfers(form, account, asset, kind), ActionResults::tokens, form.chainId(), true));
     }
 
     private static NumberedPage<AssetTransfer> transfers(
