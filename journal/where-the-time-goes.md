@@ -202,3 +202,7 @@ No run on real hosts has had those habits, slow hosts or empty disks, and the fi
 ## The question after those fixes
 
 That run lost two gateways to a bug, took a full store for granted, and never brought its empty replicas back. With those three mended from its counters, does the same plan pass? Nine gateways and six clients replace six and three, so that one starved host is a smaller part of each.
+
+## Two last questions of this build
+
+Does one cell still carry 2,250 requests/s for each replica with its smaller windows, and what does an idle replica cost now? And do three zones get empty replicas back sooner once SHA-256 is compiled first, and recover from the loss of 60% of the replicas?
