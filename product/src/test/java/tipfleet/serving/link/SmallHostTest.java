@@ -37,6 +37,23 @@ class SmallHostTest {
         }
     }
 
+    /** Gateways that each list only a part of the fleet can make so many, since nothing counts or slices them. */
+    @ParameterizedTest
+    @CsvSource({
+        "90,0.33,135",
+        "90,0.33,190",
+        "200,0,185",
+        "200,0,230",
+        "200,0,280",
+        "400,0,185",
+        "400,0,230",
+        "400,0,280",
+        "400,0.33,170"
+    })
+    void smallHostWithVeryManyLinksStaysTimelyToo(int links, double importShare, int usual) {
+        KnownIssue.shows(() -> smallHostLeavesItsOverloadThoughClientsAskAgain(links, importShare, usual));
+    }
+
     @ParameterizedTest
     @CsvSource({"3,0.65", "6,0.33", "12,0.65", "90,0.33", "90,0.65", "400,0.33"})
     void surgeLeavesImportsTheirTime(int links, double importShare) {
