@@ -17,8 +17,21 @@ Two options were rejected by reasoning, and not built.
 - Refusing for every reported or refused fork. An old file, or a stray post of a deep block, would have stopped queries.
 
 **A second case.** A `publish` that had not moved the head yet could not tell a return from a replay, so it reported none. It need not tell: a report moves nothing, and only ends in a refusal if the head stands for 30 s.
-So any pipe that rests on a block which the fleet has left now reports it, whether or not it has passed the head. A slow replay withdraws the report at its next block on the head's branch, since it may need minutes to reach the head.
+So any pipe that rests on a block which the fleet has left now reports it, whether or not it has passed the head.
 The cost is that an old file which is piped slowly, and ends on an abandoned block, stops a quiet ledger's queries until its next block. `aPipeThatBeginsWithAReturnReportsItWhenItRestsAndFollowsItWhenToldAgain` has the case.
 
+**Three more cases,** which a second tester found in that fix. No release had the first two.
+
+| What happened | Cause | Now |
+| --- | --- | --- |
+| Beside a sound pipe, one whose producer was stuck repeated a left block with `"head": true`. Clients got 6, the dead 5, 7, the dead 5, and so on | A second of rest counted as having seen the head | Such a pipe is believed only after the head has stood for 30 s, and a repeat disputes no later head |
+| A replay ended another publisher's provisional fork, so the dead head was served with no warning | It withdrew its report at any block of the head's branch, with the word that the ledger is on the head | It withdraws only at the head, and with a bare line only if nothing is staged. A slow replay over a quiet head can thus stop queries until it gets there |
+| After a rewind to a shorter branch, a return to the higher one was never refused | The feed took a block far above the head for one that is only ahead | A report with `current` counts at any height |
+
+Letting any pipe end the refusal by naming the head was rejected: one that is stuck on the head would end real forks.
+What is left is that `"lost": false` names no report. So a pipe that rested on a left block, and then brings the head with `"head": true`, ends another publisher's unended fork too. A live `publish` reports its own again.
+And a stuck pipe that starts anew while the head stands for 30 s cannot be told from a return.
+
 **Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
+`aPipeThatIsStuckOnALeftBlockNeverTakesTheFleetBack`, `aReportOfABlockFarAboveTheHeadCountsOnlyAsAReturn`,
 and `CoordinatorTest.aReportedBranchThatNobodyEndsIsRefusedFromLevelThreeUntilTheLedgerIsFound`. `PostRulesModel` lets a publisher report a fork and rest, and the rules hold in its 1,501,394 states.

@@ -85,7 +85,12 @@ final class ForkOffers {
         BlockInfo block = unread(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0));
         boolean current = Boolean.TRUE.equals(report.current());
         PostTerms terms = current ? PostTerms.inPlaceOf(report.head()) : PostTerms.HEAD.onlyAfter(report.head());
-        if (leavesHead(List.of(block), terms, chain, true)
+        // A block that has been the head is not merely ahead of it, however high it is.
+        boolean isHigherReturn = current
+                && chain.isHead(report.head())
+                && chain.forks(block)
+                && block.height() > chain.headBranch().getLast().height();
+        if ((isHigherReturn || leavesHead(List.of(block), terms, chain, true))
                 && (current || isNew(block, chain))
                 && !oldBlocks.isBelowFirstBlock(block, chain)) {
             registrar.forkWaits(ForkOffer.of(block, chain).reaching(newest == null ? null : unread(newest.header())));

@@ -74,18 +74,6 @@ final class ForkReporter {
         return newRival != null && newRival.head().equals(head);
     }
 
-    /** The stream has gone on to the head's branch, so a return that it reported was only part of a replay. Its next block tries again. */
-    void withdrawReturn(Hash head) throws InterruptedException {
-        if (hasReportedRivalOf(head) && !hasReportedNewRivalOf(head)) {
-            try {
-                client.withNoPatience().reportHead(head, false);
-                ends();
-            } catch (IOException e) {
-                LOG.debug("cannot withdraw the report of a return: {}", e.getMessage());
-            }
-        }
-    }
-
     /** The stream is about to say where the ledger stands, which replaces its reports. */
     void ends() {
         newest = null;

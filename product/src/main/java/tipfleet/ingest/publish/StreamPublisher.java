@@ -13,10 +13,12 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
@@ -67,6 +69,9 @@ public final class StreamPublisher implements AutoCloseable {
      */
     private record Held(BlockHeader header, Bytes json, Finality own, Branch branch, boolean spent) {}
 
+    /** The head against which the stream has stood on a block that the fleet has left. */
+    private record Dispute(Hash head, long sinceNanos) {}
+
     private final FeedClient client;
     private final boolean stageOnly;
     private final Consumer<Receipt> receipts;
@@ -89,6 +94,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     private @Nullable Hash lineEnd;
     private boolean mayPause;
+    private LongSupplier clock = System::nanoTime;
 
     /** Whether the stream is known to be no replay, as when it has moved the head. */
     private boolean isLive;
@@ -96,6 +102,7 @@ public final class StreamPublisher implements AutoCloseable {
     /** The head, if the fleet has left the stream's newest block for it and has not been asked to return. */
     private @Nullable Hash leftFor;
 
+    private @Nullable Dispute dispute;
     private boolean endsStaged;
     private BlockJson.@Nullable Exported newest;
     private byte[] lastJson = new byte[0];
@@ -111,8 +118,9 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     /** Says that the input is a pipe, which may fall silent in the middle of a fork. */
-    public void expectPauses() {
+    public void expectPauses(LongSupplier nanos) {
         mayPause = true;
+        clock = nanos;
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -132,8 +140,9 @@ public final class StreamPublisher implements AutoCloseable {
         forks.setWanted(asksForHead(newest, ready.listIterator(1)));
         noteConfirmedReturn(newest);
         leftFor = null;
+        boolean isRepeat = passed.contains(newest.block().hash());
         advance(newest);
-        if (mayPause && leftFor != null && !endsStaged) {
+        if (mayPause && leftFor != null && !endsStaged && disputes(leftFor, isRepeat)) {
             forks.standsOnLeft(newest.block().header(), leftFor);
         } else if (!holdsBlockBack() && !endsStaged) {
             forks.waitsFor(null);
@@ -142,10 +151,24 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
-    /** A stream that has rested on a block, and then names it again as the head, is no replay. */
+    /** A stream that repeats a left block while another publisher moves the head is stuck, and says nothing of heads that it never saw. */
+    private boolean disputes(Hash head, boolean isRepeat) {
+        if (dispute == null || !dispute.head().equals(head)) {
+            dispute = isRepeat && !passed.contains(head) ? null : new Dispute(head, clock.getAsLong());
+        }
+        return dispute != null;
+    }
+
+    /**
+     * A stream that has rested on a block, and then names it again as the head, is no replay. If it never saw the head it may be behind
+     * another publisher, so it is believed only once the head has stood until the fleet refuses.
+     */
     private void noteConfirmedReturn(BlockJson.Exported next) {
         Hash head = forks.headRivalledBy(next.block().hash());
-        if (head != null && Boolean.TRUE.equals(next.head())) {
+        boolean isOverdue = dispute != null
+                && dispute.head().equals(head)
+                && clock.getAsLong() - dispute.sinceNanos() >= Timing.FORK_PATIENCE;
+        if (head != null && Boolean.TRUE.equals(next.head()) && (isOverdue || passed.contains(head))) {
             pass(head);
             isLive = true;
         }
@@ -222,9 +245,10 @@ public final class StreamPublisher implements AutoCloseable {
         boolean ends = Boolean.TRUE.equals(next.head()) && (isLive || !last.spent());
         if (last.header().equals(head)) {
             // The stream is back from a branch that it reported. A bare repeat of the head does not outweigh new
-            // blocks.
+            // blocks, whoever posted them.
             ends = Boolean.TRUE.equals(next.head())
-                    || !forks.hasReportedNewRivalOf(last.header().hash());
+                    || (last.branch().seen().staged().isEmpty()
+                            && !forks.hasReportedNewRivalOf(last.header().hash()));
         }
         if (endsStaged) {
             stageHeld(last);
@@ -414,8 +438,6 @@ public final class StreamPublisher implements AutoCloseable {
             BlockHeader head = ledger.head();
             if (head != null && (receipt.status() == Receipt.Status.ABANDONED || ledger.hasLeft(block.header()))) {
                 leftFor = head.hash();
-            } else if (head != null && !isLive && receipt.status() != Receipt.Status.STAGED) {
-                forks.withdrawReturn(head.hash());
             }
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);
