@@ -15,7 +15,9 @@ Three models that wrote none of the code tested it for 25 to 30 minutes each, on
 | One hung upload holds a feed's archiving for a minute, as in 0.8.0 | Open |
 
 Two of the testers saw no wrong answer in about 130,000 checked answers, with failing gateways, owners and archives, rewinds, a restore, and upgrades from 0.8.0 in both orders.
-No tester has seen the fixes of the second to fourth rows. None reached partitions, WebSockets over old history, or an upgrade of a fleet with separate owners.
+No tester has seen the fixes of the second to fourth rows. 
+A later tester used nine replicas in three zones on four cores, and so judged no deadline either. It cut links both ways and one way, emptied zones, rewound and restored while a zone was cut off, and upgraded from 0.8.0 a zone at a time in both orders.
+About 41,000 requests and 7,000 WebSocket batches over old history got no wrong or older answer, and none hung. It found [three wrong answers on pipes](bugs/publishing/silent-pipe-serves-dead-branch.md).
 
 ## Not explained
 

@@ -85,17 +85,25 @@ final class ForkOffers {
         BlockInfo block = unread(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0));
         boolean current = Boolean.TRUE.equals(report.current());
         PostTerms terms = current ? PostTerms.inPlaceOf(report.head()) : PostTerms.HEAD.onlyAfter(report.head());
-        // A block that has been the head is not merely ahead of it, however high it is.
-        boolean isHigherReturn = current
-                && chain.isHead(report.head())
-                && chain.forks(block)
-                && block.height() > chain.headBranch().getLast().height();
-        if ((isHigherReturn || leavesHead(List.of(block), terms, chain, true))
-                && (current || isNew(block, chain))
+        if ((namesLeftBranch(report, block, chain)
+                        || (leavesHead(List.of(block), terms, chain, true) && (current || isNew(block, chain))))
                 && !oldBlocks.isBelowFirstBlock(block, chain)) {
             registrar.forkWaits(ForkOffer.of(block, chain).reaching(newest == null ? null : unread(newest.header())));
         }
         call.respondJson(200, report);
+    }
+
+    /**
+     * Whether it names a branch that settled while it was above the final height, as a rewind's old one does. A publisher's view lacks that, so
+     * it takes a block that can attach for a new one. And a block that has been the head is not merely ahead of it, however high it is.
+     */
+    private static boolean namesLeftBranch(ForkReport report, BlockInfo block, Chain chain) {
+        return chain.isHead(report.head())
+                && chain.forks(block)
+                && chain.find(block.hash()) == null
+                && (Boolean.TRUE.equals(report.current())
+                        ? block.height() > chain.headBranch().getLast().height()
+                        : report.newest() != null && chain.canAttach(block));
     }
 
     private boolean isNew(BlockInfo block, Chain chain) throws InterruptedException {
