@@ -18,20 +18,20 @@ Two options were rejected by reasoning, and not built.
 
 **A second case.** A `publish` that had not moved the head yet could not tell a return from a replay, so it reported none. It need not tell: a report moves nothing, and only ends in a refusal if the head stands for 30 s.
 So any pipe that rests on a block which the fleet has left now reports it, whether or not it has passed the head.
-The cost is that an old file which is piped slowly, and ends on an abandoned block, stops a quiet ledger's queries until its next block. `aPipeThatBeginsWithAReturnReportsItWhenItRestsAndFollowsItWhenToldAgain` has the case.
+The cost is that an old file which is piped slowly, and ends on an abandoned block, stops a quiet ledger's queries until its next block. `aPipeThatBeginsWithAReturnReportsItAndFollowsItOnlyWithANewBlock` has the case.
 
 **Three more cases,** which a second tester found in that fix. No release had the first two.
 
-| What happened | Cause | Now |
+| What happened | Cause | The first fix |
 | --- | --- | --- |
 | Beside a sound pipe, one whose producer was stuck repeated a left block with `"head": true`. Clients got 6, the dead 5, 7, the dead 5, and so on | A second of rest counted as having seen the head | Such a pipe is believed only after the head has stood for 30 s, and a repeat disputes no later head |
 | A replay ended another publisher's provisional fork, so the dead head was served with no warning | It withdrew its report at any block of the head's branch, with the word that the ledger is on the head | It withdraws only at the head, and with a bare line only if nothing is staged. A slow replay over a quiet head can thus stop queries until it gets there |
 | After a rewind to a shorter branch, a return to the higher one was never refused | The feed took a block far above the head for one that is only ahead. Mending only that left the case failing: `publish` took the lower blocks for new ones, and the feed dropped its report since they were not | A report with `current` counts at any height, and one with `newest` counts if its first block can attach |
 
 Letting any pipe end the refusal by naming the head was rejected: one that is stuck on the head would end real forks.
-What is left is that `"lost": false` names no report. So a pipe that rested on a left block, and then brings the head with `"head": true`, ends another publisher's unended fork too. A live `publish` reports its own again.
-And a stuck pipe that starts anew while the head stands for 30 s cannot be told from a return.
-Just after a rewind to a shorter branch, the refusal may name the old branch's first block and not its newest, and a replay of that branch may not withdraw it.
+Those fixes left two wrong answers: a replay with `"head": true` still ended another publisher's fork, and a stuck pipe that started anew beside a quiet head looked like a return.
+So both mechanisms went, with their clock. **A pipe that has not moved the head only reports a return.** It neither follows nor withdraws it, since a report can only end in a refusal. The cost is that a slow replay can stop a quiet ledger's queries until its next block.
+Just after a rewind to a shorter branch, the refusal may name the old branch's first block and not its newest.
 
 **Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
 `aPipeThatIsStuckOnALeftBlockNeverTakesTheFleetBack`, `aReportOfABlockFarAboveTheHeadCountsOnlyAsAReturn`,

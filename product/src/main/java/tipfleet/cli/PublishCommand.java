@@ -94,7 +94,7 @@ final class PublishCommand implements Callable<Integer> {
         boolean mayBeLive = !Files.isRegularFile(file);
         long pauseNanos = mayBeLive ? BlockPipe.DRY.toNanos() : Long.MAX_VALUE;
         if (mayBeLive) {
-            publisher.expectPauses(System::nanoTime);
+            publisher.expectPauses();
         }
         BlockTimes times = new BlockTimes();
         BranchEnd end = new BranchEnd();

@@ -58,16 +58,9 @@ final class ForkReporter {
         }
     }
 
-    boolean hasReportedRivalOf(Hash head) {
+    boolean hasReportedRivalOf(Hash head, boolean countsReturns) {
         ForkReport last = unended;
-        return last != null && last.head().equals(head);
-    }
-
-    /** The head that this block was last reported to replace, as the newest of its branch. */
-    @Nullable
-    Hash headRivalledBy(Hash block) {
-        ForkReport last = unended;
-        return last != null && last.newest() != null && last.newest().hash().equals(block) ? last.head() : null;
+        return last != null && last.head().equals(head) && (countsReturns || !Boolean.TRUE.equals(last.current()));
     }
 
     boolean hasReportedNewRivalOf(Hash head) {

@@ -13,12 +13,10 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
@@ -69,9 +67,6 @@ public final class StreamPublisher implements AutoCloseable {
      */
     private record Held(BlockHeader header, Bytes json, Finality own, Branch branch, boolean spent) {}
 
-    /** The head against which the stream has stood on a block that the fleet has left. */
-    private record Dispute(Hash head, long sinceNanos) {}
-
     private final FeedClient client;
     private final boolean stageOnly;
     private final Consumer<Receipt> receipts;
@@ -94,15 +89,16 @@ public final class StreamPublisher implements AutoCloseable {
 
     private @Nullable Hash lineEnd;
     private boolean mayPause;
-    private LongSupplier clock = System::nanoTime;
 
-    /** Whether the stream is known to be no replay, as when it has moved the head. */
+    /** Whether the stream has moved the head. Until then it may be a replay, which only reports a return, and never withdraws that. */
     private boolean isLive;
 
     /** The head, if the fleet has left the stream's newest block for it and has not been asked to return. */
     private @Nullable Hash leftFor;
 
-    private @Nullable Dispute dispute;
+    /** The head against which the stream last stood on a block that the fleet has left. */
+    private @Nullable Hash disputed;
+
     private boolean endsStaged;
     private BlockJson.@Nullable Exported newest;
     private byte[] lastJson = new byte[0];
@@ -118,9 +114,8 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     /** Says that the input is a pipe, which may fall silent in the middle of a fork. */
-    public void expectPauses(LongSupplier nanos) {
+    public void expectPauses() {
         mayPause = true;
-        clock = nanos;
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -138,7 +133,6 @@ public final class StreamPublisher implements AutoCloseable {
         leaveBranchUnlessExtendedBy(ready.getFirst());
         newest = ready.getFirst();
         forks.setWanted(asksForHead(newest, ready.listIterator(1)));
-        noteConfirmedReturn(newest);
         leftFor = null;
         boolean isRepeat = passed.contains(newest.block().hash());
         advance(newest);
@@ -153,25 +147,10 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** A stream that repeats a left block while another publisher moves the head is stuck, and says nothing of heads that it never saw. */
     private boolean disputes(Hash head, boolean isRepeat) {
-        if (dispute == null || !dispute.head().equals(head)) {
-            dispute = isRepeat && !passed.contains(head) ? null : new Dispute(head, clock.getAsLong());
+        if (!isRepeat || passed.contains(head)) {
+            disputed = head;
         }
-        return dispute != null;
-    }
-
-    /**
-     * A stream that has rested on a block, and then names it again as the head, is no replay. If it never saw the head it may be behind
-     * another publisher, so it is believed only once the head has stood until the fleet refuses.
-     */
-    private void noteConfirmedReturn(BlockJson.Exported next) {
-        Hash head = forks.headRivalledBy(next.block().hash());
-        boolean isOverdue = dispute != null
-                && dispute.head().equals(head)
-                && clock.getAsLong() - dispute.sinceNanos() >= Timing.FORK_PATIENCE;
-        if (head != null && Boolean.TRUE.equals(next.head()) && (isOverdue || passed.contains(head))) {
-            pass(head);
-            isLive = true;
-        }
+        return head.equals(disputed);
     }
 
     /** A producer may send lines again, as after a reconnection. They say nothing new unless they have {@code head}. */
@@ -424,7 +403,7 @@ public final class StreamPublisher implements AutoCloseable {
         kept.noteServed(ledger);
         forks.waitsFor(forkBegunBy(block.header(), ledger));
         Finality marks = new Finality(null, null, stateFrom);
-        boolean isBack = block.header().equals(ledger.head()) && forks.hasReportedRivalOf(block.hash());
+        boolean isBack = block.header().equals(ledger.head()) && forks.hasReportedRivalOf(block.hash(), isLive);
         if (stageOnly || !(isBack || canBecomeHead(block.header(), ledger))) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), own, terms.with(marks), ledger);
