@@ -187,6 +187,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Where the time goes](where-the-time-goes.md) | On the new query path 45 replicas carry a zone's loss at the full rate, and 400 at two thirds of it. Beyond that the gateways' hosts run out of packets. It has each phase's tail, and what the hosts were doing. |
 | [A zone's return](a-zones-return.md) | Three faults kept a returning zone out until a new catalog tipped the survivors over. Returning replicas now feed each other, and take calls only as they get their shards. Empty ones were slow because SHA-256 had not been optimised. |
 | [The first check of the new query path](check-of-the-new-path.md) | Testers found a loss and three kinds of wrong answer, of which one case is left. It lists what is unexplained, the tests that became weaker, and the missed targets. |
+| [Three zones and one cell](three-zones-and-a-cell.md) | Against a real bucket's habits, 45 replicas carried three of five losses of a zone within 300 ms. One cell carried 2,700 requests/s for each replica. |
+| [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |

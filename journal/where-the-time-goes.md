@@ -206,3 +206,5 @@ That run lost two gateways to a bug, took a full store for granted, and never br
 ## Two last questions of this build
 
 Does one cell still carry 2,250 requests/s for each replica with its smaller windows, and what does an idle replica cost now? And do three zones get empty replicas back sooner once SHA-256 is compiled first, and recover from the loss of 60% of the replicas?
+
+[Three zones and one cell](three-zones-and-a-cell.md) has the answers to these last four, and the newest table.
