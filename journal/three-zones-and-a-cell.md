@@ -46,7 +46,7 @@ Four or five replicas shared their core with a busy loop, and so did one gateway
 | Third, with SHA-256 compiled first | 58 | 62 | 67 |
 | After 60% were killed for 20 s, in the third | 25 | 33 | 41 |
 
-The second run kept all five promises, and none of its 14 million requests failed. The other two broke P3, with waits of 2.0 to 2.2 s.
+The second run kept all five promises, and none of its 14 million requests failed. The other two broke P3, with waits of just over 2 s.
 The checker calls SERVICE broken in all, since no client asked returned replicas directly. Two replicas' records of the third run were fetched half written, and are left out.
 
 - **The first failed loss** was [a bug](gateway-packets.md): one starved gateway made its zone stand aside, so two gateways had all the load. The limit on reads also [took a stalling archive for a full one](rounds-and-windows.md).
@@ -72,11 +72,11 @@ The checker calls SERVICE broken in all, since no client asked returned replicas
 | A gateway's requests wait, in seconds a second: for the archive; replicas; the tip's proof | 28; 21; 15 | 62; 71; 40 | 99; 118; 76 | 86; 94; 62 | 56; 60; 41 |
 | Its packets a second: clients; links; polls; the archive | 5,700; 4,000; 1,900; 1,700 | 11,100; 3,800; 1,100; 2,800 | 16,400; 3,600; 900; 5,800 | 14,800; 3,600; 900; 3,400 | 10,200; 3,800; 1,200; 2,000 |
 
-The last to hold a block were the hosts with a busy loop or the most stolen time, and replicas that the plan stalled. The slowest requests are those that read the archive three times in a row.
+The last to hold a block were the hosts with a busy loop or the most stolen time, and replicas that the plan stalled. The slowest requests are probably those that read the archive three times in a row.
 
 ## What stands in the way
 
-1. **There is no slack for a starved front.** A gateway that has lost half of its time still gets over a third of a sound one's load, and its late calls are repeated elsewhere.
+1. **There is no slack for a starved front.** Both failed losses had a surviving gateway that lost over half of its time, and its late calls were repeated at the others.
 2. **An old transaction's third read** sets the p99, which is 170 ms before any load.
 3. **Packets at 400.** A gateway now spends 3.8 a request at 7,000 requests/s, against 4.5 at 10,000 before. That is calculated to fit with 54 gateways, and has not been run.
 4. **Empty disks** take twice their 30 s. [The floor is 39 s](a-zones-return.md) unless a replica may serve without its settled blocks.
