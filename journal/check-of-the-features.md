@@ -13,6 +13,9 @@ Four models that wrote none of the code tested it for about 30 minutes each, on 
 | Six faults of quotas, the slow log and pruned nodes | Fixed |
 | `SmallHostTest`'s expected failures had been deleted, though they still fail | Put back |
 
+Of the 251 scripts of earlier bugs, 145 ran on `c4b956b0`, from copies that follow the new contract, and showed no regression. Of those, 142 passed, three of them only when run again with more time. One shows a stated limit, and two gave no verdict:
+`history-headers-fill-budget` needs more time than it got, and `clients-gateway-drops-costly-call` now ends before its fault. Those about following a node, the coordinator, records, guards and overload did not run.
+
 ## Not tested by another model
 
 Gateways' slots and several cells under load; the bucket's resent requests; damaged parity under the new rule for abandoned blocks; SHA-256's warm-up; and the release's caches, but for `ReleaseIT`.

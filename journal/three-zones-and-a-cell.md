@@ -94,3 +94,10 @@ Not yet run on real hosts: a ledger with logs, a large merge, a cut by the netwo
 | Wait, p50, ms | 0.82, 0.83, 0.79 | 0.97, 0.94, 0.97 |
 | p99 in the worst 10 s, ms | 5.2, 4.5, 4.6 | 5.0, 4.7, 5.2 |
 | Tip lag, p50, ms | 50, 46, 43 | 54, 49, 54 |
+
+`tipfleet bench cost` took turns in the same way, with `9ebc4cca`. Three of the six runs waited for their host's processors, and are in brackets. So it shows no more than that a request costs about the same, and a gateway perhaps 5 to 9% more.
+
+| In units of nginx's request | 0.8.0 | `9ebc4cca` |
+| --- | --- | --- |
+| A request | 2.94, (4.71), (4.08) | 3.18, (4.21), 2.92 |
+| Of that, the gateway | 1.59, (2.30), (2.19) | 1.73, (2.12), 1.67 |

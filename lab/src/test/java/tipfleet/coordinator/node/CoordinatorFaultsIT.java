@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.Terms;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.Ports;
 
@@ -68,8 +67,8 @@ class CoordinatorFaultsIT {
     void aLeaderThatKeepsItsQuorumButLosesTheReplicasGivesWay() throws Exception {
         long term = fleet.cutReplicasOffFromLeader();
         fleet.advance();
-        assertThat(fleet.admin.fleet().coordinators())
-                .anyMatch(node -> Terms.of(node.generation(), node.term()) > term);
+        // A view's terms may be a fifth of a second old, and a handover takes less.
+        until("the view shows a later term", () -> fleet.term() > term);
     }
 
     @Test
