@@ -31,6 +31,7 @@ The cost is that an old file which is piped slowly, and ends on an abandoned blo
 Letting any pipe end the refusal by naming the head was rejected: one that is stuck on the head would end real forks.
 Those fixes left two wrong answers: a replay with `"head": true` still ended another publisher's fork, and a stuck pipe that started anew beside a quiet head looked like a return.
 So both mechanisms went, with their clock. **A pipe that has not moved the head only reports a return.** It neither follows nor withdraws it, since a report can only end in a refusal. The cost is that a slow replay can stop a quiet ledger's queries until its next block.
+A reader then found two older ways round that rule, which are closed: a pause ended a left branch that was higher than the head, and a report of a staged rival was withdrawn.
 Just after a rewind to a shorter branch, the refusal may name the old branch's first block and not its newest.
 
 **Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,

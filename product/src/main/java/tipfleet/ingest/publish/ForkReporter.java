@@ -58,9 +58,9 @@ final class ForkReporter {
         }
     }
 
-    boolean hasReportedRivalOf(Hash head, boolean countsReturns) {
+    boolean hasReportedRivalOf(Hash head) {
         ForkReport last = unended;
-        return last != null && last.head().equals(head) && (countsReturns || !Boolean.TRUE.equals(last.current()));
+        return last != null && last.head().equals(head);
     }
 
     boolean hasReportedNewRivalOf(Hash head) {

@@ -90,7 +90,7 @@ public final class StreamPublisher implements AutoCloseable {
     private @Nullable Hash lineEnd;
     private boolean mayPause;
 
-    /** Whether the stream has moved the head. Until then it may be a replay, which only reports a return, and never withdraws that. */
+    /** Whether the stream has moved the head. Until then it may be a replay, which only reports a rival that the fleet knows. */
     private boolean isLive;
 
     /** The head, if the fleet has left the stream's newest block for it and has not been asked to return. */
@@ -403,7 +403,8 @@ public final class StreamPublisher implements AutoCloseable {
         kept.noteServed(ledger);
         forks.waitsFor(forkBegunBy(block.header(), ledger));
         Finality marks = new Finality(null, null, stateFrom);
-        boolean isBack = block.header().equals(ledger.head()) && forks.hasReportedRivalOf(block.hash(), isLive);
+        boolean isBack = block.header().equals(ledger.head())
+                && (isLive ? forks.hasReportedRivalOf(block.hash()) : forks.hasReportedNewRivalOf(block.hash()));
         if (stageOnly || !(isBack || canBecomeHead(block.header(), ledger))) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), own, terms.with(marks), ledger);
@@ -528,12 +529,15 @@ public final class StreamPublisher implements AutoCloseable {
         return held != null || deep != null;
     }
 
-    /** Whether a block is held back whose branch is higher than the head that it replaces. */
+    /** Whether a block is held back whose branch is higher than the head that it replaces, and is not perhaps a replay. */
     public boolean hasOutgrownHead() {
         BlockHeader replaced = held == null ? null : held.branch().seen().head();
         return deep != null
                 ? deep.lead() > 0
-                : held != null && replaced != null && held.header().height() > replaced.height();
+                : held != null
+                        && (isLive || !held.spent())
+                        && replaced != null
+                        && held.header().height() > replaced.height();
     }
 
     /** Posts the block that is held back, if there is one, as the last of its branch. */
