@@ -85,7 +85,7 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Threads that serve clients. Default: a third of the cores, but from 2 to 4.")
+            description = "Threads that serve clients. Default: a third of the cores, but at least 2.")
     private @Nullable Integer threads;
 
     @Option(

@@ -27,7 +27,12 @@ final class GatewayCache {
     private final RecentMisses misses = new RecentMisses();
     private @Nullable TipId keptTip;
     private int bytes;
+    private int mostBytes = AnswerCache.MAX_BYTES;
     private int level;
+
+    void setMostBytes(int most) {
+        mostBytes = most;
+    }
 
     /** The feature level that the answers are of. */
     int level() {
@@ -87,7 +92,7 @@ final class GatewayCache {
     }
 
     private void keep(Object key, Answer answer) {
-        if (answers.size() == AnswerCache.MAX_ENTRIES || bytes > AnswerCache.MAX_BYTES) {
+        if (answers.size() == AnswerCache.MAX_ENTRIES || bytes > mostBytes) {
             clear();
         }
         answers.put(key, answer);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -36,29 +37,15 @@ import tipfleet.storage.search.Supply;
  * Meets the needs of a gateway's calls, through its links to owners and history hosts, and from the archive. The work is done on the loops that
  * read the archive, so the hub only passes bytes on. Any thread may use it.
  */
-final class GatewayNeeds implements Meeter {
+final class GatewayNeeds {
     /** The directories of a base of 50 million accounts take 1.2 GB. */
     private static final long LARGEST_CACHE_BYTES = 2L << 30;
 
-    private final OwnerSearches searches;
-    private final Supplier<Owners> owners;
     private final NeedMeeter meeter;
     private final Counter met;
+    private final List<OwnerSearches> allSearches = new CopyOnWriteArrayList<>();
 
-    /** Takes the needs and findings of one of the hub's turns to one of those loops, with one wake-up. */
-    private final Executor offHub;
-
-    GatewayNeeds(GatewayArchive archive, Hub hub, PrometheusRegistry registry) {
-        searches = new OwnerSearches(hub.loop(), hub.ownerLinks(), hub.budget());
-        owners = hub::owners;
-        Executor batches = HandOff.toAnyOf(hub.loop(), Transport::archiveLoop);
-        offHub = task -> {
-            if (hub.loop().inEventLoop()) {
-                batches.execute(task);
-            } else {
-                task.run();
-            }
-        };
+    GatewayNeeds(GatewayArchive archive, PrometheusRegistry registry) {
         LongAdder reads = new LongAdder();
         meeter = NeedMeeter.ofGateway(archive, cacheBytes(), reads);
         met = Counter.builder()
@@ -74,7 +61,7 @@ final class GatewayNeeds implements Meeter {
                 registry,
                 "tipfleet_gateway_owner_searches_total",
                 "Searches sent to owners and history hosts.",
-                searches::sent);
+                () -> allSearches.stream().mapToLong(OwnerSearches::sent).sum());
         Metrics.gauge(
                 registry,
                 "tipfleet_gateway_archive_trouble",
@@ -82,27 +69,8 @@ final class GatewayNeeds implements Meeter {
                 () -> archive.hasTrouble() ? 1 : 0);
     }
 
-    /** Even while the archive is away, it spares replicas their searches at owners. It then declines the other needs one by one. */
-    @Override
-    public boolean readsArchive() {
-        return true;
-    }
-
-    @Override
-    public CompletableFuture<ByteBuffer> meet(
-            byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
-        CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
-        offHub.execute(() -> {
-            try {
-                List<Need> needs = NeedFrames.readNeeds(Unpooled.wrappedBuffer(encoded));
-                var round = meeter.meet(needs, new KeepersFor(replicaId, false), client, deadlineNanos);
-                var _ = result.whenComplete((_, _) -> round.cancel(false));
-                var _ = round.thenAccept(supplies -> result.complete(finish(needs, supplies)));
-            } catch (RuntimeException malformed) {
-                result.completeExceptionally(malformed);
-            }
-        });
-        return result;
+    Meeter meeterOf(Hub hub) {
+        return new OfHub(hub);
     }
 
     private ByteBuffer finish(List<Need> needs, List<Supply> supplies) {
@@ -133,49 +101,95 @@ final class GatewayNeeds implements Meeter {
         return Math.clamp((machine - Runtime.getRuntime().maxMemory()) / 4, 0, LARGEST_CACHE_BYTES);
     }
 
-    /** The hub puts them in order, and leaves out those that it has no link to. */
-    private final class KeepersFor implements Keepers {
-        private final String asker;
-        private final boolean withAsker;
+    /** Searches go over the links of the hub whose call has the need. */
+    private final class OfHub implements Meeter {
+        private final OwnerSearches searches;
+        private final Supplier<Owners> owners;
 
-        KeepersFor(String asker, boolean withAsker) {
-            this.asker = asker;
-            this.withAsker = withAsker;
-        }
+        /** Takes the needs and findings of one of the hub's turns to a loop that reads the archive, with one wake-up. */
+        private final Executor offHub;
 
-        @Override
-        public List<String> holders(Index kind, long point) {
-            int slot = Shards.slot(point);
-            Owners placed = owners.get();
-            List<String> holders = new ArrayList<>();
-            if (kind.rank() != DiskRank.SPARE) {
-                addAll(placed.of(kind.shard(slot)), holders);
-            }
-            return Duties.isHosted(kind) ? addAll(placed.hosts().of(slot), holders) : holders;
-        }
-
-        @Override
-        public List<String> hosts(int slot) {
-            return addAll(owners.get().hosts().of(slot), new ArrayList<>());
-        }
-
-        @Override
-        public Keepers withAsker() {
-            return new KeepersFor(asker, true);
-        }
-
-        @Override
-        public CompletableFuture<Findings> ask(List<String> replicas, Search search) {
-            return searches.ask(replicas, asker, search).thenApplyAsync(found -> found, offHub);
-        }
-
-        private List<String> addAll(List<String> replicas, List<String> into) {
-            for (String id : replicas) {
-                if ((withAsker || !id.equals(asker)) && !into.contains(id)) {
-                    into.add(id);
+        OfHub(Hub hub) {
+            searches = new OwnerSearches(hub.loop(), hub.ownerLinks(), hub.budget());
+            allSearches.add(searches);
+            owners = hub::owners;
+            Executor batches = HandOff.toAnyOf(hub.loop(), Transport::archiveLoop);
+            offHub = task -> {
+                if (hub.loop().inEventLoop()) {
+                    batches.execute(task);
+                } else {
+                    task.run();
                 }
+            };
+        }
+
+        /** Even while the archive is away, it spares replicas their searches at owners. It then declines the other needs one by one. */
+        @Override
+        public boolean readsArchive() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<ByteBuffer> meet(
+                byte[] encoded, String replicaId, InetAddress client, long deadlineNanos) {
+            CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
+            offHub.execute(() -> {
+                try {
+                    List<Need> needs = NeedFrames.readNeeds(Unpooled.wrappedBuffer(encoded));
+                    var round = meeter.meet(needs, new KeepersFor(replicaId, false), client, deadlineNanos);
+                    var _ = result.whenComplete((_, _) -> round.cancel(false));
+                    var _ = round.thenAccept(supplies -> result.complete(finish(needs, supplies)));
+                } catch (RuntimeException malformed) {
+                    result.completeExceptionally(malformed);
+                }
+            });
+            return result;
+        }
+
+        /** The hub puts them in order, and leaves out those that it has no link to. */
+        private final class KeepersFor implements Keepers {
+            private final String asker;
+            private final boolean withAsker;
+
+            KeepersFor(String asker, boolean withAsker) {
+                this.asker = asker;
+                this.withAsker = withAsker;
             }
-            return into;
+
+            @Override
+            public List<String> holders(Index kind, long point) {
+                int slot = Shards.slot(point);
+                Owners placed = owners.get();
+                List<String> holders = new ArrayList<>();
+                if (kind.rank() != DiskRank.SPARE) {
+                    addAll(placed.of(kind.shard(slot)), holders);
+                }
+                return Duties.isHosted(kind) ? addAll(placed.hosts().of(slot), holders) : holders;
+            }
+
+            @Override
+            public List<String> hosts(int slot) {
+                return addAll(owners.get().hosts().of(slot), new ArrayList<>());
+            }
+
+            @Override
+            public Keepers withAsker() {
+                return new KeepersFor(asker, true);
+            }
+
+            @Override
+            public CompletableFuture<Findings> ask(List<String> replicas, Search search) {
+                return searches.ask(replicas, asker, search).thenApplyAsync(found -> found, offHub);
+            }
+
+            private List<String> addAll(List<String> replicas, List<String> into) {
+                for (String id : replicas) {
+                    if ((withAsker || !id.equals(asker)) && !into.contains(id)) {
+                        into.add(id);
+                    }
+                }
+                return into;
+            }
         }
     }
 }

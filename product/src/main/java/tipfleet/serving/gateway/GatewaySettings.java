@@ -12,7 +12,7 @@ import tipfleet.serving.http.TrustedProxies;
  * How a gateway listens.
  *
  * @param port 0 for any that is free
- * @param threads those that serve clients. With more than one, the hub has a thread of its own besides
+ * @param threads those that serve clients. With more than one, the first hub has a thread of its own besides
  * @param drainTime how long it goes on answering, unready, when it is stopped
  * @param serveLost whether clients are answered while the ledger is lost
  */
@@ -39,7 +39,7 @@ public record GatewaySettings(
 
     /** Threads that are each nearly idle spend their time on waking up. journal/gateway-cores.md has the figures. */
     public static int defaultThreads(int cores) {
-        return Math.min(cores, Math.clamp(cores / 3, 2, 4));
+        return Math.min(cores, Math.max(cores / 3, 2));
     }
 
     /**

@@ -11,8 +11,6 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.hedge.RetryBudget;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.net.FairBudget;
-import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.ShortSlices;
@@ -24,66 +22,66 @@ import tipfleet.serving.link.ReplicaLink;
 import tipfleet.serving.peer.OwnerLinks;
 
 /**
- * The one thread of a gateway that has its links, cache, queues and hedges. A replica so has one link for each gateway, and the calls of all the
- * gateway's clients share its packets. This class gives the {@link Forwarder} that thread, and the network.
+ * A thread of a gateway that has links, a cache, queues and hedges. As a rule there is one, so a replica has one link for each gateway, and the
+ * calls of all the gateway's clients share its packets. This class gives a {@link Forwarder} that thread, and the network.
  */
-public final class Hub implements AutoCloseable {
-    /** Large answers that are arriving. Those that have arrived are counted with their clients' connections. */
-    private static final long ARRIVING_BYTES = 192 << 20;
-
+final class Hub implements AutoCloseable {
     final Forwarder forwarder;
-    final ReplicaSet replicas;
 
     private final EventLoop loop;
-    private final Network network;
+    private final Hubs all;
     private final LongSupplier clock;
-    private final FairBudget largeAnswers = new FairBudget(ARRIVING_BYTES);
     private final GatewaySlots slots;
     private final Meeter meeter;
-    private final Future<?> sweeps;
+    private @Nullable Future<?> sweeps;
     private @Nullable Shards shards;
 
-    Hub(EventLoop loop, Network network, TipProofs polls, Function<Hub, Meeter> meeters, LongSupplier clock) {
+    Hub(EventLoop loop, Hubs all, Function<Hub, Meeter> meeters) {
         this.loop = loop;
-        this.network = network;
-        this.clock = clock;
-        forwarder = new Forwarder(new Host(), polls, new SplittableRandom());
-        replicas = new ReplicaSet(network.zone(), forwarder.pool, clock);
+        this.all = all;
+        clock = all.clock;
+        forwarder = new Forwarder(new Host(), all.polls, new SplittableRandom());
+        forwarder.cache.setMostBytes(all.cacheBytes());
         slots = new GatewaySlots(forwarder.requests::sum, clock.getAsLong());
         meeter = meeters.apply(this);
+    }
+
+    /** Begins to link to the gateway's share. */
+    void start() {
         loop.execute(ShortSlices::forCallingThread);
         sweeps = loop.scheduleWithFixedDelay(
                 Lifecycle.orCrash(forwarder::sweep), 0, Forwarder.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    public EventLoop loop() {
+    EventLoop loop() {
         return loop;
     }
 
     /** Only for the hub's thread. */
-    public OwnerLinks ownerLinks() {
+    OwnerLinks ownerLinks() {
         return new OwnerRoutes(forwarder);
     }
 
     /** Pays for the hedges of calls and searches alike. Only for the hub's thread. */
-    public RetryBudget budget() {
+    RetryBudget budget() {
         return forwarder.budget;
     }
 
     /** Any thread may ask. */
-    public Owners owners() {
-        return replicas.share().owners();
+    Owners owners() {
+        return all.replicas.share().owners();
     }
 
-    /** Whether a query would be answered now, as far as is known. Any thread may ask. */
-    boolean isReady() {
-        return forwarder.pool.summary().ready() && forwarder.proofs.lastTip() != null && !replicas.standsAside();
+    /** Whether enough of its links are open for it to take calls. Any thread may ask. */
+    boolean hasLinks() {
+        return forwarder.pool.summary().ready();
     }
 
     @Override
     public void close() {
-        sweeps.cancel(false);
-        replicas.close();
+        if (sweeps != null) {
+            sweeps.cancel(false);
+        }
         Loops.offer(loop, forwarder.pool::close);
     }
 
@@ -107,17 +105,17 @@ public final class Hub implements AutoCloseable {
 
         @Override
         public CallLink dial(Endpoint replica, Runnable heard) {
-            return new ReplicaLink(network, loop, clock, replica, slots, largeAnswers, heard, meeter);
+            return new ReplicaLink(all.network, loop, clock, replica, slots, all.largeAnswers, heard, meeter);
         }
 
         @Override
         public FleetShare share() {
-            return replicas.share();
+            return all.replicas.share();
         }
 
         @Override
         public @Nullable Shards shards() {
-            FleetId id = shards == null ? network.fleet().id() : null;
+            FleetId id = shards == null ? all.network.fleet().id() : null;
             if (id != null) {
                 shards = Shards.ofFleet(id.toString());
             }

@@ -11,33 +11,44 @@ import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 
-/** The backend of a loop that serves a gateway's clients. It hands their calls to the {@link Hub}, and the outcomes back. No body is copied. */
+/** The backend of a loop that serves a gateway's clients. It hands their calls to a {@link Hub}, and the outcomes back. No body is copied. */
 final class HubBackend implements Backend {
-    private final Hub hub;
-    private final Forwarder forwarder;
+    private final EventLoop loop;
+    private final int index;
+    private final Hubs hubs;
     private final boolean serveLost;
-    private final Executor toHub;
-    private final Executor fromHub;
+    private Way way;
 
     /** Set before each answer is given, since its recipient may ask which generation proved it. */
     private long generation;
 
-    HubBackend(EventLoop loop, Hub hub, boolean serveLost) {
-        this.hub = hub;
+    /** To one hub and back. A call's outcome returns by the way that it went. */
+    private record Way(Hub hub, Executor there, Executor back) {
+        Way(EventLoop loop, Hub hub) {
+            this(hub, HandOff.between(loop, hub.loop()), HandOff.between(hub.loop(), loop));
+        }
+    }
+
+    HubBackend(EventLoop loop, Hubs hubs, boolean serveLost) {
+        this.loop = loop;
+        this.hubs = hubs;
         this.serveLost = serveLost;
-        forwarder = hub.forwarder;
-        toHub = HandOff.between(loop, hub.loop());
-        fromHub = HandOff.between(hub.loop(), loop);
+        index = hubs.indexOf(loop);
+        way = new Way(loop, hubs.first);
     }
 
     @Override
     public void answer(Call call, Recipient recipient) {
-        toHub.execute(new Asked(call, recipient));
+        Hub hub = hubs.forLoop(index);
+        if (!hub.equals(way.hub())) {
+            way = new Way(loop, hub);
+        }
+        way.there().execute(new Asked(way, call, recipient));
     }
 
     @Override
     public boolean ready() {
-        return hub.isReady();
+        return hubs.isReady();
     }
 
     @Override
@@ -47,12 +58,12 @@ final class HubBackend implements Backend {
 
     @Override
     public LedgerStatus ledger() {
-        return forwarder.pool.summary().ledger();
+        return hubs.forLoop(index).forwarder.pool.summary().ledger();
     }
 
     @Override
     public Refused lostRefusal() {
-        return forwarder.pool.summary().lostRefusal();
+        return hubs.forLoop(index).forwarder.pool.summary().lostRefusal();
     }
 
     @Override
@@ -62,10 +73,14 @@ final class HubBackend implements Backend {
 
     /** A call on its way to the hub, where it takes the outcome. It and {@link Answered} are classes because a gateway's JVM makes lambdas slowly. */
     private final class Asked implements Runnable, Recipient {
+        private final Forwarder forwarder;
+        private final Executor fromHub;
         private final Call call;
         private final Recipient client;
 
-        Asked(Call call, Recipient client) {
+        Asked(Way taken, Call call, Recipient client) {
+            forwarder = taken.hub().forwarder;
+            fromHub = taken.back();
             this.call = call;
             this.client = client;
         }

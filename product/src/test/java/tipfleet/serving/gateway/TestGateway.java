@@ -144,12 +144,12 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     }
 
     void fillBudget() {
-        hub.submit(() -> gateway.hub.budget().earn(1_000_000)).syncUninterruptibly();
+        hub.submit(() -> gateway.hubs.first.budget().earn(1_000_000)).syncUninterruptibly();
     }
 
     /** Makes the hub believe that answers have been slow enough for this delay. */
     void hedgeAfter(long nanos) {
-        Hedging hedging = gateway.hub.forwarder.hedging;
+        Hedging hedging = gateway.hubs.first.forwarder.hedging;
         hub.submit(() -> {
                     while (hedging.delayNanos() < nanos) {
                         hedging.answered(nanos);
