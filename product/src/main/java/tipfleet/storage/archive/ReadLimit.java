@@ -32,8 +32,11 @@ final class ReadLimit {
 
     private static final double FULL_TIMES_UNQUEUED = 1.5;
 
-    /** The time of a read is averaged over so many. */
-    private static final int AVERAGED = 64;
+    /**
+     * The time of a read is averaged over the last second's, or at least so many. A pause of this process delays all the reads under way, and
+     * would look like a queue in the store if the median were of those alone.
+     */
+    private static final int FEWEST_AVERAGED = 64;
 
     /** The share of throttled requests is averaged over so many. */
     private static final int SHARE_AVERAGED = 512;
@@ -91,9 +94,10 @@ final class ReadLimit {
             readSeconds = seconds;
             medianSeconds = seconds;
         }
-        readSeconds += (seconds - readSeconds) / AVERAGED;
+        double averaged = Math.max(FEWEST_AVERAGED, answeredPerSecond);
+        readSeconds += (seconds - readSeconds) / averaged;
         // Equal steps up and down come to rest at the median.
-        medianSeconds = Math.max(0, medianSeconds + Math.signum(seconds - medianSeconds) * readSeconds / AVERAGED);
+        medianSeconds = Math.max(0, medianSeconds + Math.signum(seconds - medianSeconds) * readSeconds / averaged);
         answeredPerSecond++;
         throttledShare -= throttledShare / SHARE_AVERAGED;
         window = Math.min(MOST, window + GAIN_BY_AN_ANSWER + GAIN_BY_A_WINDOW / window);

@@ -130,6 +130,45 @@ class ReadScheduleTest {
         assertThat(reads.failedShare()).isZero();
     }
 
+    /** The process still has time for 1.6 times its usual load. Its longest stalls fail calls by themselves, so this counts eight runs together. */
+    @ParameterizedTest
+    @CsvSource({"20,0.02", "40,0.1"})
+    void aProcessThatLosesOverHalfOfItsTimeStopsRefusingOnceASurgeIsOver(int pauseMillis, double mostFailed) {
+        double failed = 0;
+        for (int seed = 1; seed <= 8; seed++) {
+            SimulatedBucket store = new SimulatedBucket(seed);
+            Node starved = store.new Node();
+            starved.host.workNanos = 40_000;
+            Load reads = store.new Load(List.of(starved), WALLET, 1000, 1, 1, 1);
+            store.runFor(5 * SECOND);
+
+            starved.host.loseTime(0.57, pauseMillis * MILLI);
+            reads.perSecond = 5000;
+            store.runFor(2 * SECOND);
+            assertThat(reads.failed).isPositive();
+            reads.perSecond = 1500;
+            store.runFor(5 * SECOND);
+
+            store.measure(5 * SECOND, reads);
+            failed += reads.failedShare() / 8;
+        }
+        assertThat(failed).isLessThan(mostFailed);
+    }
+
+    @Test
+    void aLoadThatRisesByHalfIsAdmittedAtOnceThoughTwoOfEightAddressesLoseOverHalfOfTheirTime() {
+        Stream.generate(() -> bucket.new Host()).limit(8).forEach(bucket.addresses::add);
+        Load reads = bucket.new Load(List.of(node), WALLET, 1000, 1, 1, 1);
+        bucket.runFor(5 * SECOND);
+
+        bucket.addresses.subList(0, 2).forEach(address -> address.loseTime(0.58, 50 * MILLI));
+        reads.perSecond = 1500;
+        bucket.measure(5 * SECOND, reads);
+
+        assertThat(reads.failed).isZero();
+        assertThat(reads.p99Millis()).isLessThan(200);
+    }
+
     @Test
     void aStoreThatFailsEveryRequestGetsFewMoreThanWereAsked() {
         bucket.strayErrors = 1;

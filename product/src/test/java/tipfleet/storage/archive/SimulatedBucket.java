@@ -42,6 +42,9 @@ final class SimulatedBucket {
     /** The share of requests that meet a host which stands still, for up to 300 ms. */
     double hiccups;
 
+    /** If there are any, a request goes to the one with the fewest under way. */
+    final List<Host> addresses = new ArrayList<>();
+
     long requests;
     int underWay;
 
@@ -57,6 +60,38 @@ final class SimulatedBucket {
 
     SimulatedBucket(long seed) {
         random = new SplittableRandom(seed);
+    }
+
+    /** A processor that takes its work in order, and loses a share of its time in pauses of random length. */
+    final class Host {
+        long workNanos;
+        private double lostShare;
+        private long meanPauseNanos;
+        private int underWay;
+        private long freeNanos;
+        private long runsUntilNanos;
+
+        void loseTime(double share, long pauseNanos) {
+            lostShare = share;
+            meanPauseNanos = pauseNanos;
+            runsUntilNanos = now;
+        }
+
+        void work(Runnable action) {
+            if (lostShare == 0 && workNanos == 0) {
+                action.run();
+                return;
+            }
+            freeNanos = Math.max(now, freeNanos);
+            while (lostShare > 0 && runsUntilNanos < freeNanos) {
+                long resumesNanos = runsUntilNanos + (long) (random.nextExponential() * meanPauseNanos);
+                freeNanos = Math.max(freeNanos, resumesNanos);
+                runsUntilNanos =
+                        resumesNanos + (long) (random.nextExponential() * meanPauseNanos * (1 / lostShare - 1));
+            }
+            freeNanos += workNanos;
+            after(freeNanos - now, action);
+        }
     }
 
     /** Calls that arrive at random, at a rate that may change. Each makes rounds of reads side by side. Single reads share the deadline of their call. */
@@ -167,6 +202,7 @@ final class SimulatedBucket {
     /** One process. */
     final class Node {
         long patienceNanos = 850 * MILLI;
+        final Host host = new Host();
         long failedChores;
         long longestChoreNanos;
         private final ReadSchedule schedule = new ReadSchedule("simulated", true, random, this::attempt);
@@ -220,11 +256,17 @@ final class SimulatedBucket {
         }
 
         private void run(Runnable event) {
-            event.run();
+            host.work(() -> {
+                event.run();
+                setTimer();
+            });
+        }
+
+        private void setTimer() {
             long due = schedule.nextDeadlineNanos();
             if (due < tickNanos) {
                 tickNanos = due;
-                after(due - now, () -> {
+                after(Math.max(0, due - now), () -> {
                     if (tickNanos == due) {
                         tickNanos = Long.MAX_VALUE;
                         run(() -> schedule.tick(now));
@@ -272,9 +314,14 @@ final class SimulatedBucket {
                 : (long) (medianNanos * Math.exp(spread * random.nextGaussian()));
         wait += hiccups > 0 && random.nextDouble() < hiccups ? random.nextLong(300 * MILLI) : 0;
         busyUntilNanos = Math.max(now, busyUntilNanos) + (long) (SECOND / servedPerSecond);
-        after(refused ? wait / 2 : busyUntilNanos - now + wait, () -> {
+        Host address = addresses.stream()
+                .min(Comparator.comparingInt(each -> each.underWay))
+                .orElseGet(Host::new);
+        address.underWay++;
+        after(refused ? wait / 2 : busyUntilNanos - now + wait, () -> address.work(() -> {
+            address.underWay--;
             underWay--;
             ended.accept(outcome);
-        });
+        }));
     }
 }
