@@ -318,10 +318,12 @@ final class SimulatedBucket {
                 .min(Comparator.comparingInt(each -> each.underWay))
                 .orElseGet(Host::new);
         address.underWay++;
-        after(refused ? wait / 2 : busyUntilNanos - now + wait, () -> address.work(() -> {
-            address.underWay--;
-            underWay--;
-            ended.accept(outcome);
-        }));
+        after(
+                refused ? wait / 2 : busyUntilNanos - now + wait,
+                () -> address.work(() -> {
+                    address.underWay--;
+                    underWay--;
+                    ended.accept(outcome);
+                }));
     }
 }
