@@ -2,6 +2,7 @@ package tipfleet.serving.replica;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -48,6 +50,7 @@ final class BlockImports {
     private final LongSupplier clock;
     private final Fetcher fetcher;
     private final ArchiveFetcher archiveFetcher;
+    private final Borrower borrower;
     private List<Settled> unapplied = List.of();
 
     BlockImports(
@@ -62,6 +65,7 @@ final class BlockImports {
         this.limits = limits;
         this.clock = clock;
         fetcher = new Fetcher(store, peers, stalls, threads, clock);
+        borrower = new Borrower(block -> threads.withArchive(() -> store.borrow(block)));
         archiveFetcher = new ArchiveFetcher(
                 fetcher::fromArchive,
                 block -> CompletableFuture.supplyAsync(() -> peersLack.test(block), threads.archiveCalls())
@@ -106,7 +110,17 @@ final class BlockImports {
                 .distinct()
                 .sorted(roles.mostUrgentFirst())
                 .toList();
-        fetch(missing, roles, planned);
+        boolean borrows = store.mayBorrow();
+        Set<BlockInfo> borrowed = borrower.want(borrows ? onlySettled(missing, planned) : List.of());
+        // While it borrows, the lowest blocks may settle before their turn comes.
+        Comparator<BlockInfo> order = roles.mostUrgentFirst().thenComparingLong(block -> borrows ? -block.height() : 0);
+        fetch(
+                missing.stream()
+                        .filter(block -> !borrowed.contains(block))
+                        .sorted(order)
+                        .toList(),
+                roles,
+                planned);
         boolean skips =
                 plan.logGap() || (plan.holdings() == null && (unapplied.size() > MOST_REPLAYED || inventory.full()));
         store.upkeep().allowSkip(skips ? remembered.settledCount() : 0);
@@ -126,8 +140,17 @@ final class BlockImports {
                                 .map(BlockInfo::hash)
                                 .toList(),
                         trouble),
-                ready(plan.applicable(), contents),
+                ready(plan.applicable(), contents, borrowed),
                 readsLog ? OptionalLong.of(contents.applied() + unapplied.size()) : OptionalLong.empty());
+    }
+
+    /** Those that wait to be applied. After a rewind, one may be on the chain again. */
+    private List<BlockInfo> onlySettled(List<BlockInfo> missing, Chain planned) {
+        Set<BlockInfo> settled = unapplied.stream().map(Settled::block).collect(Collectors.toCollection(HashSet::new));
+        planned.unsettled().forEach(settled::remove);
+        return missing.stream()
+                .filter(block -> settled.contains(block) && !store.isUnsettled(block.hash()))
+                .toList();
     }
 
     private void fetch(List<BlockInfo> missing, BlockRoles roles, Chain planned) {
@@ -172,10 +195,11 @@ final class BlockImports {
     }
 
     /** An abandoned block that no peer supplies, or that waits behind other downloads, is passed over and stays owed: it must not stop the final chain. */
-    private List<Settled> ready(List<Settled> applicable, StoreContents contents) {
+    private List<Settled> ready(List<Settled> applicable, StoreContents contents, Set<BlockInfo> borrowed) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : applicable) {
             boolean needless = entry.abandoned()
+                    && !borrowed.contains(entry.block())
                     && (contents.remembered().wasGivenUp(entry.sequence())
                             || fetcher.overdue(entry.block())
                             || fetcher.peersKeepBusy());

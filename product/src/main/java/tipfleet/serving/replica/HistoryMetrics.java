@@ -23,6 +23,7 @@ final class HistoryMetrics {
                         (double) peers.calls());
         counter(registry, "uploaded_bytes", "Runs and blocks sent to the archive.", counters.uploadedBytes);
         counter(registry, "downloaded_bytes", "Runs and blocks copied from the archive.", counters.downloadedBytes);
+        counter(registry, "merged_bytes", "What merges and folds have written here.", counters.mergedBytes);
         counter(registry, "scrubbed_bytes", "Stored bytes that were checked for damage.", counters.scrubbedBytes);
         counter(
                 registry,

@@ -87,6 +87,7 @@ final class Importer implements AutoCloseable {
 
     private final BlockStore store;
     private final ChainFile chainFile;
+    private final UpkeepThreads upkeep;
     private final BooleanSupplier leased;
     private final Consumer<Progress> onProgress;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -120,6 +121,7 @@ final class Importer implements AutoCloseable {
             FolderGuard.Restart restart) {
         this.store = store;
         this.chainFile = chainFile;
+        this.upkeep = upkeep;
         this.leased = leased;
         this.onProgress = onProgress;
         witness = new PeerWitness(network, PeerWitness.TIMEOUT);
@@ -219,6 +221,10 @@ final class Importer implements AutoCloseable {
     private void plan(Chain planned) {
         BlockImports.Step step = imports.step(planned, chainFile.stored());
         settleLoop.offer(step.ready());
+        // Skipping to a catalog and planning its downloads would each wait for an idle task to look again.
+        if (step.progress().catchingUp()) {
+            upkeep.wake();
+        }
         step.logNeededFrom().ifPresent(from -> logReader.readUnsealed(from, planned));
         onProgress.accept(step.progress()
                 .withTrouble(Stream.of(

@@ -159,6 +159,7 @@ final class MergeSource implements PartSource {
             RunCursor merged = MergedCursor.of(scans.openAll(inputs));
             try (PartFiles.Draft draft = files.write(
                     part, shards, pace, writer -> compaction.write(part.run().kind(), merged, writer))) {
+                files.counters.mergedBytes.add(draft.sizeBytes());
                 receiver.accept(draft);
             }
         }

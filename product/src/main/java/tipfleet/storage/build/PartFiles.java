@@ -33,7 +33,7 @@ public final class PartFiles implements ScratchFiles {
     final LocalRuns local;
     final ArchivedRuns archived;
     private final Retention retention;
-    private final HistoryCounters counters;
+    final HistoryCounters counters;
     private final AtomicLong drafts = new AtomicLong();
 
     /** A finished part that is not in the cache yet. Closing it frees its room. */

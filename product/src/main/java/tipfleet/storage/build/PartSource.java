@@ -15,6 +15,11 @@ interface PartSource {
     /** Whether the part can be built from this disk alone. */
     boolean isAtHand(Part part);
 
+    /** Whether this replica takes its turns at the parts. If not, it builds only those that it finds missing when it is to seal them all. */
+    default boolean takesTurns() {
+        return true;
+    }
+
     /** How many parts are worth building in one go. */
     int batchSize();
 

@@ -76,6 +76,7 @@ public final class SealingJob {
     private final long plannedNanos;
     private long spreadNanos;
     private long buildNanos;
+    private boolean takesTurns;
     private boolean waiting;
     private long waitingSinceNanos;
     private long listedNanos;
@@ -121,10 +122,11 @@ public final class SealingJob {
 
     /** Builds the next parts that this replica should. Returns false if there are none. */
     boolean build(Duties present) throws IOException {
-        if (!duties.equals(present)) {
+        if (!duties.equals(present) || takesTurns != source.takesTurns()) {
             duties = present;
+            takesTurns = source.takesTurns();
             toBuild.clear();
-            parts().filter(this::shouldBuild).forEach(toBuild::add);
+            parts().filter(part -> takesTurns && shouldBuild(part)).forEach(toBuild::add);
             listOwed();
         }
         if (toBuild.isEmpty()) {
@@ -203,7 +205,8 @@ public final class SealingJob {
 
     /** Each later turn has an order of its own, or owners that merge a part at a time would all merge the same part at once. */
     private void listOwed() {
-        Stream<Part> own = parts().filter(part -> duties.turn(part) != Duties.NEVER && !uploaded.contains(part));
+        Stream<Part> own =
+                parts().filter(part -> takesTurns && duties.turn(part) != Duties.NEVER && !uploaded.contains(part));
         Comparator<Part> scattered = Comparator.<Part>comparingInt(duties::turn)
                 .thenComparingLong(part ->
                         duties.turn(part) == 0 ? 0 : Shards.mix(Shards.mix(0, duties.turn(part)), part.index()));

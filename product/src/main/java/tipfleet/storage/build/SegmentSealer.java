@@ -146,7 +146,7 @@ public final class SegmentSealer {
 
     /** A replica that is catching up may never cut this segment. */
     private void scanEarly(Catalog catalog, List<BlockInfo> finalBlocks, Duties duties) throws IOException {
-        if (duties.isActive() && !finalBlocks.isEmpty()) {
+        if (duties.isActive() && !finalBlocks.isEmpty() && finalBlocks.stream().noneMatch(blocks::isBorrowed)) {
             pace.followShare(() -> usualShare(timing, timing.clock().getAsLong()));
             early.advance(finalBlocks, presentPolicy(), shards(catalog), duties.isShared());
         }

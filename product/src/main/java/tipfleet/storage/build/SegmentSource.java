@@ -69,6 +69,12 @@ final class SegmentSource implements PartSource {
         return true;
     }
 
+    /** A cut would read every borrowed block in the archive. The parts that other owners cut are a sixth of that, or less. */
+    @Override
+    public boolean takesTurns() {
+        return finalBlocks.stream().noneMatch(blocks::isBorrowed);
+    }
+
     @Override
     public int batchSize() {
         return Integer.MAX_VALUE;

@@ -13,6 +13,9 @@ public interface WindowBlocks extends SegmentCutter.Blocks {
     /** Whether the archive lists the block's file. It reads none of it. */
     boolean isInArchive(BlockInfo block) throws IOException;
 
+    /** Whether this replica has never had the block's file, and leaves its segment to others. */
+    boolean isBorrowed(BlockInfo block);
+
     /** Uploads the bundles of a segment's {@code ethereum} members. */
     void archiveMembers(List<BlockInfo> finalBlocks) throws IOException;
 }

@@ -12,6 +12,7 @@ public final class HistoryCounters {
 
     public final LongAdder uploadedBytes = new LongAdder();
     public final LongAdder downloadedBytes = new LongAdder();
+    public final LongAdder mergedBytes = new LongAdder();
     public final LongAdder scrubbedBytes = new LongAdder();
     public final LongAdder collectedObjects = new LongAdder();
 

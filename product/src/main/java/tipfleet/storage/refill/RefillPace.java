@@ -1,6 +1,8 @@
 package tipfleet.storage.refill;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Paces the downloads that restore a replica's share, so that they slow neither its queries nor the archive. Pure; the downloading thread owns it.
@@ -18,6 +20,9 @@ public final class RefillPace {
     private static final Duration LONGEST_AMONG_MANY = Duration.ofHours(1);
 
     private static final int BATCHES_PER_SECOND = 5;
+
+    /** Downloads wait while a block arrives, which takes a small machine about this long, and make up for it afterwards. */
+    private static final Duration MOST_CREDIT = Duration.ofSeconds(1);
 
     /** How much the next parts matter, with the rate at which they come however busy the machine is. */
     enum Need {
@@ -41,6 +46,7 @@ public final class RefillPace {
 
     private long bytesPerSecond = Need.FURTHER_COPY.leastBytesPerSecond;
 
+    private Duration credit = Duration.ZERO;
     private volatile boolean amongMany;
 
     /** Says whether a large part of the fleet is downloading while the rest serves. Any thread may call it. */
@@ -74,7 +80,9 @@ public final class RefillPace {
     }
 
     public Duration restAfter(long bytes, Duration took) {
-        Duration rest = Duration.ofMillis(1000 * bytes / bytesPerSecond).minus(took);
+        Duration rest =
+                Duration.ofMillis(1000 * bytes / bytesPerSecond).minus(took).minus(credit);
+        credit = rest.isNegative() ? Collections.min(List.of(rest.negated(), MOST_CREDIT)) : Duration.ZERO;
         return rest.isNegative() ? Duration.ZERO : rest;
     }
 }

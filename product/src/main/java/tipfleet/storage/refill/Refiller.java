@@ -30,6 +30,7 @@ import tipfleet.storage.index.DiskRank;
 import tipfleet.storage.parts.LocalRuns;
 import tipfleet.storage.refill.RefillPace.Need;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
@@ -68,6 +69,7 @@ public final class Refiller {
     private final RunMerger merger;
     private final RefillPace pace;
     private final HistoryPressure pressure;
+    private final DutyCycle betweenBlocks;
     private final Queue<Part> toMerge = new LinkedBlockingQueue<>();
     private final Deque<Wanted> toDownload = new ArrayDeque<>();
 
@@ -102,6 +104,7 @@ public final class Refiller {
         this.budget = budget;
         this.timing = timing;
         this.merger = merger;
+        betweenBlocks = new DutyCycle(budget::isBlockArriving);
     }
 
     /** A wanted part that is cheaper to merge here than to download. Any thread may ask. */
@@ -163,6 +166,11 @@ public final class Refiller {
         missingBytes = plannedBytes();
         if (missingBytes == 0 && duties.isActive()) {
             pace.setAmongMany(false);
+        }
+        // The kernel's work on a download's packets has no priority, and a serving replica that is late with a block is
+        // benched.
+        if (!batch.isEmpty() && duties.isActive() && timing.paced()) {
+            betweenBlocks.yieldToBlock();
         }
         fetched.addAll(Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> files.download(part, catalog.shards())));
         return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;

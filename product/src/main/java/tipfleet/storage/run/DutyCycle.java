@@ -65,7 +65,8 @@ public final class DutyCycle {
         sliceStartCpuNanos = cpuNanos;
     }
 
-    private void yieldToBlock() {
+    /** Waits while a block arrives. {@link #pause} includes this. */
+    public void yieldToBlock() {
         while (blockArriving.getAsBoolean()) {
             if (yieldedNanos >= LONGEST_YIELD_NANOS) {
                 return;

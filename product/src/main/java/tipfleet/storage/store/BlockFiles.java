@@ -48,6 +48,9 @@ final class BlockFiles implements AutoCloseable {
     /** The window's blocks that are read from the archive, for want of room. After a start they are missing. */
     private final Set<Hash> offloaded = ConcurrentHashMap.newKeySet();
 
+    /** Those of them that are {@link BorrowedBlocks}, and not there for want of room. */
+    private final Set<Hash> borrowed = ConcurrentHashMap.newKeySet();
+
     private final Set<Path> unsyncedFolders = ConcurrentHashMap.newKeySet();
 
     BlockFiles(
@@ -137,6 +140,20 @@ final class BlockFiles implements AutoCloseable {
         return !offloaded.isEmpty() && offloaded.contains(block);
     }
 
+    boolean isBorrowed(Hash block) {
+        return borrowed.contains(block);
+    }
+
+    boolean hasBorrowed() {
+        return !borrowed.isEmpty();
+    }
+
+    /** From now on the block is read from the archive. It must have no file here. */
+    void borrow(Hash block) {
+        offloaded.add(block);
+        borrowed.add(block);
+    }
+
     /** Whether a stored block takes room. */
     boolean hasFile(Hash block) {
         return !missing.contains(block) && !isOffloaded(block);
@@ -164,9 +181,16 @@ final class BlockFiles implements AutoCloseable {
 
     /** The caller has its one reference. */
     IndexedBlock index(BlockInfo block) throws IOException {
+        return index(block, SCAN_TIME);
+    }
+
+    /** The same, if the archive may take only so long. */
+    IndexedBlock index(BlockInfo block, Duration longest) throws IOException {
         // A file that has just been added counts, even at a height that the store has skipped past.
-        BlockFile file = isStored(block) ? readerAnywhere(block) : new BlockFile(block, open.of(block));
-        return waiting(SCAN_TIME, () -> indexes.load(file));
+        BlockFile file = isStored(block) || isOffloaded(block.hash())
+                ? readerAnywhere(block)
+                : new BlockFile(block, open.of(block));
+        return waiting(longest, () -> indexes.load(file));
     }
 
     /** Opens the marked blocks that are not in the log. One whose import did not finish, or is damaged, is dropped. */
@@ -219,7 +243,7 @@ final class BlockFiles implements AutoCloseable {
         DurableFiles.createDirectories(folder.blockFolder(block.hash()));
         DurableFiles.move(verified, folder.block(block.hash()));
         open.forget(block.hash());
-        offloaded.remove(block.hash());
+        endOffloading(block.hash());
         missing.remove(block.hash());
         if (damaged.remove(block.hash()) != null) {
             LOG.info("the file of block {} has been replaced", block);
@@ -230,7 +254,7 @@ final class BlockFiles implements AutoCloseable {
         unlink(block);
         damaged.remove(block);
         missing.remove(block);
-        offloaded.remove(block);
+        endOffloading(block);
     }
 
     /** Deletes the file of a block whose copy in the archive has been read back. Readers turn to that copy. */
@@ -255,9 +279,15 @@ final class BlockFiles implements AutoCloseable {
 
     /** The archive has no sound copy of this block. If it was offloaded, it must be fetched again. */
     void lostInArchive(BlockInfo block) {
-        if (offloaded.remove(block.hash())) {
+        if (endOffloading(block.hash())) {
             expect(block);
         }
+    }
+
+    /** Returns whether the block was offloaded. */
+    boolean endOffloading(Hash block) {
+        borrowed.remove(block);
+        return offloaded.remove(block);
     }
 
     private void unlink(Hash block) throws IOException {

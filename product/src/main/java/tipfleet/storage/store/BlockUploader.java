@@ -155,6 +155,11 @@ final class BlockUploader implements WindowBlocks {
         return archive.has(block, TIMEOUT);
     }
 
+    @Override
+    public boolean isBorrowed(BlockInfo block) {
+        return files.isBorrowed(block.hash());
+    }
+
     /** Throws if the archive is away. */
     boolean isSoundInArchive(BlockInfo block) throws IOException {
         boolean sound = archive.isSound(block, TIMEOUT);

@@ -51,6 +51,7 @@ public final class Upkeep {
     private final BlockCache cache;
     private final BlockUploader uploader;
     private final WindowRoom room;
+    private final BorrowedBlocks borrowed;
     private final RetiredBlocks retired;
     private final FreshParity parity;
     private final DiskBudget budget;
@@ -67,6 +68,7 @@ public final class Upkeep {
             BlockCache cache,
             BlockUploader uploader,
             WindowRoom room,
+            BorrowedBlocks borrowed,
             RetiredBlocks retired,
             FreshParity parity,
             DiskBudget budget,
@@ -84,6 +86,7 @@ public final class Upkeep {
         this.keeper = keeper;
         this.files = files;
         this.room = room;
+        this.borrowed = borrowed;
         this.retired = retired;
         this.parity = parity;
         this.standing = standing;
@@ -100,7 +103,7 @@ public final class Upkeep {
                 new Task("upload", this::upload),
                 new Task("pages", () -> history.uploadPages(keeper.window()::settledFrom)),
                 new Task("retire", this::retire),
-                new Task("restore", room::restore),
+                new Task("restore", this::restore),
                 new Task("collect", history::collect),
                 new Task("evict", this::evict));
     }
@@ -177,6 +180,7 @@ public final class Upkeep {
             if (!history.lacksEssentials()) {
                 archiver.warmed(sealedCount);
             }
+            step = step == TaskStep.IDLE && history.duties().isActive() ? borrowed.downloadOne() : step;
             step = step == TaskStep.IDLE && history.wantsSealedBlocks() ? cache.refill() : step;
             Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
             long bytes = counters.downloadedBytes.sum() - downloadedBefore;
@@ -187,6 +191,11 @@ public final class Upkeep {
             archiver.warmed(sealedCount);
             throw e;
         }
+    }
+
+    private TaskStep restore() throws IOException {
+        borrowed.watchArchive();
+        return room.restore();
     }
 
     private TaskStep retire() throws IOException {

@@ -3,6 +3,7 @@ package tipfleet.storage.store;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,9 @@ import tipfleet.storage.run.Catalog;
 final class WindowKeeper implements AutoCloseable {
     /** The usual size of a block is the mean of so many of the newest. */
     private static final int BLOCKS_AVERAGED = 16;
+
+    /** Peers could have sent several whole blocks meanwhile. */
+    private static final Duration BORROWING_TIME = Duration.ofSeconds(5);
 
     private final BlockFiles files;
     private final DiskBudget budget;
@@ -84,6 +88,31 @@ final class WindowKeeper implements AutoCloseable {
             if (block.equals(window.block(block.hash()))) {
                 files.offload(block.hash());
                 files.syncDeletions();
+            }
+        });
+    }
+
+    /** Adds a block by its index in the archive, unless it is here. Nothing is written, so a start finds its file missing. */
+    void borrow(BlockInfo block) throws IOException {
+        ifAbsent(block, () -> files.borrow(block.hash()));
+        try (IndexedBlock indexed = files.index(block, BORROWING_TIME)) {
+            if (indexed.hasMember() && indexed.events() == null) {
+                throw new IOException("its format has no index of logs");
+            }
+            ifAbsent(block, () -> {
+                if (files.isBorrowed(block.hash())) {
+                    change(now -> now.withUnsettled(indexed));
+                }
+            });
+        } finally {
+            ifAbsent(block, () -> files.endOffloading(block.hash()));
+        }
+    }
+
+    private void ifAbsent(BlockInfo block, FileChange change) throws IOException {
+        holding(changes.writeLock(), () -> {
+            if (window.block(block.hash()) == null) {
+                change.run();
             }
         });
     }

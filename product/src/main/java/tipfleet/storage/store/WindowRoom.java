@@ -125,16 +125,23 @@ final class WindowRoom {
 
     /** Brings back the most useful of the offloaded blocks, if it would fit in the place of the cache, or else frees room to come. One thread calls it. */
     TaskStep restore() throws IOException {
-        List<BlockInfo> offloaded = offloaded();
+        List<BlockInfo> forRoom = offloaded().stream()
+                .filter(block -> !files.isBorrowed(block.hash()))
+                .toList();
+        return restoreLast(forRoom) ? TaskStep.WORKED : archiveStagedBlock();
+    }
+
+    /** Returns false if there is none, or it would not fit. */
+    boolean restoreLast(List<BlockInfo> offloaded) throws IOException {
         if (offloaded.isEmpty() || offloaded.getLast().sizeBytes() > budget.cacheLimitBytes()) {
-            return archiveStagedBlock();
+            return false;
         }
         try (StagedFile file = staging.download(offloaded.getLast())) {
             keeper.restore(offloaded.getLast(), file.path());
         } catch (BlockAbsentException e) {
             files.lostInArchive(offloaded.getLast());
         }
-        return TaskStep.WORKED;
+        return true;
     }
 
     List<BlockInfo> offloaded() {

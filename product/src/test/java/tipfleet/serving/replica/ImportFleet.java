@@ -62,9 +62,13 @@ final class ImportFleet implements AutoCloseable {
     boolean peersSupply = true;
     boolean feedUploads = true;
 
+    /** Whether the roster shows which replicas lack the tip. Otherwise all count as serving. */
+    boolean hasStates;
+
     private final Path folder;
     private final RandomBlocks names;
     private final Map<Hash, EncodedBlock> files = new HashMap<>();
+    private List<List<String>> assigned = List.of();
     private long nanos;
     private long sealedCount;
 
@@ -188,7 +192,16 @@ final class ImportFleet implements AutoCloseable {
 
     void assignDuties() {
         Owners owners = Owners.of(running().map(node -> node.id).toList());
-        running().forEach(node -> node.store.assign(new Duties(node.id, owners, owners.replicas())));
+        List<String> serving = running()
+                .filter(ImportNode::serves)
+                .map(node -> node.id)
+                .sorted()
+                .toList();
+        List<String> active = hasStates && !serving.isEmpty() ? serving : owners.replicas();
+        if (!hasStates || !assigned.equals(List.of(owners.replicas(), active))) {
+            assigned = List.of(owners.replicas(), active);
+            running().forEach(node -> node.store.assign(new Duties(node.id, owners, active)));
+        }
     }
 
     Stream<ImportNode> running() {
@@ -200,7 +213,7 @@ final class ImportFleet implements AutoCloseable {
         running().forEach(node -> node.store.close());
     }
 
-    private boolean servesHead() {
+    boolean servesHead() {
         return chain.get().tipOrder() == chain.get().headOrder();
     }
 
@@ -210,6 +223,9 @@ final class ImportFleet implements AutoCloseable {
             for (ImportNode node : running().toList()) {
                 node.takeTurn();
                 sealedCount = Math.max(sealedCount, node.store.inventory().sealedCount());
+            }
+            if (hasStates) {
+                assignDuties();
             }
             moveTip();
             uploadServed();

@@ -24,6 +24,7 @@ import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.duty.HistoryTiming;
+import tipfleet.storage.index.Index;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.search.PeerSearch;
 import tipfleet.storage.store.BlockStore;
@@ -48,6 +49,12 @@ final class ImportNode {
     final String id;
     BlockStore store;
     Importer.Progress progress = Importer.Progress.NONE;
+
+    /** If not, it still fetches what it needs to serve. */
+    boolean downloadsShare = true;
+
+    boolean uploads = true;
+    boolean isPaused;
 
     private final ImportFleet fleet;
     private final Path folder;
@@ -121,6 +128,12 @@ final class ImportNode {
         Folders.delete(disk.root().resolve("store/runs"));
     }
 
+    boolean hasParts(Index kind) throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("runs"))) {
+            return files.anyMatch(file -> file.toString().contains(kind.toString()));
+        }
+    }
+
     boolean isRunning() {
         return store != null;
     }
@@ -138,6 +151,11 @@ final class ImportNode {
         return held != null && held.lastFork() == fleet.chain.get().lastFork() && held.newest() >= entry.order();
     }
 
+    boolean serves() {
+        return progress.holdings() != null
+                && progress.holdings().holdsTip(progress.chain().tipOrder());
+    }
+
     boolean isCaughtUp() {
         return holds(fleet.chain.get().head())
                 && progress.holdings().complete()
@@ -148,11 +166,19 @@ final class ImportNode {
 
     /** Each of its threads gets a turn, and most downloads end, in a drawn order. */
     void takeTurn() throws IOException {
+        if (isPaused) {
+            return;
+        }
         List<Action> actions =
                 new ArrayList<>(List.of(this::plan, this::plan, this::runTasks, this::runTasks, this::settle));
         transfers.removeIf(transfer -> transfer.result().isDone());
         transfers.forEach(transfer -> actions.add(() -> end(transfer)));
-        store.upkeep().tasks().forEach(task -> actions.add(() -> Stores.work(task)));
+        store.upkeep().tasks().stream()
+                .filter(task -> (uploads || !task.name().equals("upload"))
+                        && (downloadsShare
+                                || !serves()
+                                || !Set.of("refill", "merge").contains(task.name())))
+                .forEach(task -> actions.add(() -> Stores.work(task)));
         Collections.shuffle(actions, fleet.random);
         for (Action action : actions) {
             long changes = disk.changes();

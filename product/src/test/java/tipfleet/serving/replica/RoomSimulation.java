@@ -14,7 +14,7 @@ import tipfleet.protocol.message.Holdings;
  * Replicas with unequal disks, most of them too small for their window, under a ledger and faults that are drawn from a seed. When the
  * faults end, all must come to hold the head. {@link ImportNode} has what is checked meanwhile.
  */
-final class RoomSimulation implements BiConsumer<Path, Long> {
+class RoomSimulation implements BiConsumer<Path, Long> {
     private static final int EVENTS = 40;
     private static final int LARGEST_BLOCK_UNITS = 4;
 
@@ -46,11 +46,9 @@ final class RoomSimulation implements BiConsumer<Path, Long> {
         try (ImportFleet opened = new ImportFleet(folder.resolve("seed-" + seed), seed, seed % 3 == 0 ? 20 : 4)) {
             fleet = opened;
             random = fleet.random;
-            for (int count = 1 + random.nextInt(3); count > 0; count--) {
-                fleet.join(LARGEST_BLOCK_UNITS + random.nextInt(random.nextBoolean() ? 12 : 80));
-            }
-            fleet.grow(2, 1);
+            begin(fleet);
             for (int i = 0; i < EVENTS; i++) {
+                disturb(fleet);
                 story.add(Event.values()[random.nextInt(Event.values().length)]);
                 play(story.getLast(), any(fleet.nodes));
                 fleet.post(fleet.head(), random.nextInt(3), 1, PostTerms.HEAD);
@@ -65,6 +63,16 @@ final class RoomSimulation implements BiConsumer<Path, Long> {
                     "seed " + seed + " (replay with -Droom.seed=" + seed + ") failed after " + story, e);
         }
     }
+
+    void begin(ImportFleet fleet) throws IOException {
+        for (int count = 1 + random.nextInt(3); count > 0; count--) {
+            fleet.join(LARGEST_BLOCK_UNITS + random.nextInt(random.nextBoolean() ? 12 : 80));
+        }
+        fleet.grow(2, 1);
+    }
+
+    /** Runs before each event. */
+    void disturb(ImportFleet fleet) throws IOException {}
 
     private void play(Event event, ImportNode node) throws IOException {
         switch (event) {

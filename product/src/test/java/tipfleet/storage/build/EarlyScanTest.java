@@ -170,6 +170,11 @@ class EarlyScanTest implements WindowBlocks {
     }
 
     @Override
+    public boolean isBorrowed(BlockInfo block) {
+        return false;
+    }
+
+    @Override
     public void archiveMembers(List<BlockInfo> finalBlocks) {
         throw new UnsupportedOperationException();
     }

@@ -48,6 +48,15 @@ class RefillPaceTest {
         assertThat(pace.restAfter(2 * MB, Duration.ofSeconds(5))).isZero();
     }
 
+    @Test
+    void itMakesUpForTheWaitForOneBlockButNotForLonger() {
+        pace.update(MB, 0, Need.FURTHER_COPY);
+
+        assertThat(pace.restAfter(2 * MB, Duration.ofSeconds(30))).isZero();
+        assertThat(pace.restAfter(MB, Duration.ZERO)).isZero();
+        assertThat(pace.restAfter(2 * MB, Duration.ZERO)).hasMillis(500);
+    }
+
     private Duration timeFor(long megabytes, long spareBytesPerSecond, Need need) {
         Duration total = Duration.ZERO;
         for (long missing = megabytes * MB; missing > 0; missing -= MB) {
