@@ -53,6 +53,9 @@ final class BlockImports {
     private final Borrower borrower;
     private List<Settled> unapplied = List.of();
 
+    /** From when it lacks a final block while others stand in for it, until it serves. */
+    private boolean returning;
+
     BlockImports(
             BlockStore store,
             Fetcher.Peers peers,
@@ -110,10 +113,12 @@ final class BlockImports {
                 .distinct()
                 .sorted(roles.mostUrgentFirst())
                 .toList();
-        boolean borrows = store.mayBorrow();
-        Set<BlockInfo> borrowed = borrower.want(borrows ? onlySettled(missing, planned) : List.of());
-        // While it borrows, the lowest blocks may settle before their turn comes.
-        Comparator<BlockInfo> order = roles.mostUrgentFirst().thenComparingLong(block -> borrows ? -block.height() : 0);
+        returning = store.othersStandIn() && (returning || plan.holdings() == null);
+        // Gateways send it few calls while it lacks its share. Otherwise the archive's reads would show in the waits.
+        boolean borrowsFinal = returning && store.lacksShare();
+        Set<BlockInfo> borrowed = borrower.want(returning ? borrowable(missing, borrowsFinal, roles, planned) : List.of());
+        // The lowest blocks may settle before their turn comes, and are then borrowed too.
+        Comparator<BlockInfo> order = roles.mostUrgentFirst().thenComparingLong(block -> borrowsFinal ? -block.height() : 0);
         fetch(
                 missing.stream()
                         .filter(block -> !borrowed.contains(block))
@@ -144,12 +149,17 @@ final class BlockImports {
                 readsLog ? OptionalLong.of(contents.applied() + unapplied.size()) : OptionalLong.empty());
     }
 
-    /** Those that wait to be applied. After a rewind, one may be on the chain again. */
-    private List<BlockInfo> onlySettled(List<BlockInfo> missing, Chain planned) {
-        Set<BlockInfo> settled = unapplied.stream().map(Settled::block).collect(Collectors.toCollection(HashSet::new));
-        planned.unsettled().forEach(settled::remove);
+    /** Abandoned tips, and perhaps the final blocks that wait to be applied. */
+    private List<BlockInfo> borrowable(List<BlockInfo> missing, boolean withFinal, BlockRoles roles, Chain planned) {
+        Set<BlockInfo> allowed = unapplied.stream()
+                .filter(entry -> withFinal || entry.abandoned())
+                .map(Settled::block)
+                .collect(Collectors.toCollection(HashSet::new));
+        // After a rewind, a block that has settled may be on the chain again.
+        planned.unsettled().forEach(allowed::remove);
+        planned.served().stream().filter(roles.abandoned()::contains).forEach(allowed::add);
         return missing.stream()
-                .filter(block -> settled.contains(block) && !store.isUnsettled(block.hash()))
+                .filter(block -> allowed.contains(block) && !store.isUnsettled(block.hash()))
                 .toList();
     }
 

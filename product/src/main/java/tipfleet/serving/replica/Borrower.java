@@ -10,13 +10,13 @@ import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 
 /**
- * Reads only the indexes of a new replica's settled blocks, which are 3% of their bytes. With whole files it would have to outrun the
- * ledger by up to 2 GB before it served. The importer's thread owns it.
+ * Reads only the indexes of blocks that a returning replica has missed, which are 3% of their bytes. With whole files, an empty one would have to
+ * outrun the ledger by up to 2 GB before it served. The importer's thread owns it.
  */
 final class Borrower {
     private static final Logger LOG = LoggerFactory.getLogger(Borrower.class);
 
-    /** An index takes about eight reads in a row, so a zone of 133 makes some 15,000 a second for a few seconds. */
+    /** An index takes five reads in a row, so an empty zone of 133 makes some 15,000 a second for three seconds. */
     private static final int AT_ONCE = 4;
 
     private final Function<BlockInfo, CompletableFuture<Void>> archive;

@@ -88,6 +88,10 @@ final class HistoryMetrics {
                         "Unsealed blocks that are read from the archive, for want of room.",
                         StoreUsage::offloadedBlocks),
                 new Gauge(
+                        "history_borrowed_blocks",
+                        "Unsealed blocks that are read from the archive, since this replica was away when they came.",
+                        StoreUsage::borrowedBlocks),
+                new Gauge(
                         "history_unsealed_bytes",
                         "The files of blocks that are not sealed in the archive yet.",
                         StoreUsage::unsealedBytes),

@@ -144,10 +144,6 @@ final class BlockFiles implements AutoCloseable {
         return borrowed.contains(block);
     }
 
-    boolean hasBorrowed() {
-        return !borrowed.isEmpty();
-    }
-
     /** From now on the block is read from the archive. It must have no file here. */
     void borrow(Hash block) {
         offloaded.add(block);

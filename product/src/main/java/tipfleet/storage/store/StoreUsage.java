@@ -7,6 +7,7 @@ package tipfleet.storage.store;
  * @param unsealedEntries settled blocks among those
  * @param missingBytes parts of its share that are still to be downloaded
  * @param offloadedBlocks unsealed blocks that are read from the archive, for want of room
+ * @param borrowedBlocks those that are read from there because this replica has never had their files
  * @param oversizedRefusals how often a block or part was refused because it alone is larger than the disk
  */
 public record StoreUsage(
@@ -19,4 +20,5 @@ public record StoreUsage(
         long missingBytes,
         long damagedParts,
         long offloadedBlocks,
+        long borrowedBlocks,
         long oversizedRefusals) {}

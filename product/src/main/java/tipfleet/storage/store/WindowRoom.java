@@ -125,10 +125,7 @@ final class WindowRoom {
 
     /** Brings back the most useful of the offloaded blocks, if it would fit in the place of the cache, or else frees room to come. One thread calls it. */
     TaskStep restore() throws IOException {
-        List<BlockInfo> forRoom = offloaded().stream()
-                .filter(block -> !files.isBorrowed(block.hash()))
-                .toList();
-        return restoreLast(forRoom) ? TaskStep.WORKED : archiveStagedBlock();
+        return restoreLast(offloadedForRoom()) ? TaskStep.WORKED : archiveStagedBlock();
     }
 
     /** Returns false if there is none, or it would not fit. */
@@ -144,6 +141,12 @@ final class WindowRoom {
         return true;
     }
 
+    List<BlockInfo> offloadedForRoom() {
+        return offloaded().stream()
+                .filter(block -> !files.isBorrowed(block.hash()))
+                .toList();
+    }
+
     List<BlockInfo> offloaded() {
         return files.haveAllFiles()
                 ? List.of()
@@ -154,9 +157,13 @@ final class WindowRoom {
 
     /** Abandoned tips, and then the lowest. So a block that has yet to be served is the last to go to the archive. */
     private Stream<BlockInfo> leastUsefulFirst() {
-        Window window = keeper.window();
+        Set<BlockInfo> abandoned = abandoned();
+        return keeper.window().blocks().stream().sorted(Comparator.comparing(block -> !abandoned.contains(block)));
+    }
+
+    Set<BlockInfo> abandoned() {
         Set<BlockInfo> abandoned = new HashSet<>(roles.abandoned());
-        window.settled().stream().filter(Settled::abandoned).forEach(entry -> abandoned.add(entry.block()));
-        return window.blocks().stream().sorted(Comparator.comparing(block -> !abandoned.contains(block)));
+        keeper.window().settled().stream().filter(Settled::abandoned).forEach(entry -> abandoned.add(entry.block()));
+        return abandoned;
     }
 }

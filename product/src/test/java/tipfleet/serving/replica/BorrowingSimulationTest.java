@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BorrowingSimulationTest extends RoomSimulation {
     private static final int ROOM_UNITS = 400;
 
-    private long mostOffloaded;
+    private long mostBorrowed;
 
     static LongStream seeds() {
         return Long.getLong("room.seed") == null ? LongStream.rangeClosed(1, 2) : RoomSimulationTest.seeds();
@@ -26,7 +26,7 @@ class BorrowingSimulationTest extends RoomSimulation {
     void everyReplicaReachesTheHeadAndAnswersRightly(long seed, @TempDir Path folder) {
         accept(folder, seed);
 
-        assertThat(mostOffloaded).isPositive();
+        assertThat(mostBorrowed).isPositive();
     }
 
     @Override
@@ -46,8 +46,8 @@ class BorrowingSimulationTest extends RoomSimulation {
             node.downloadsShare = fleet.random.nextBoolean();
         }
         for (ImportNode each : fleet.running().toList()) {
-            mostOffloaded = Math.max(mostOffloaded, each.store.usage().offloadedBlocks());
-            if (each.store.usage().offloadedBlocks() > 0
+            mostBorrowed = Math.max(mostBorrowed, each.store.usage().borrowedBlocks());
+            if (each.store.usage().borrowedBlocks() > 0
                     && each.holds(fleet.chain.get().head())
                     && fleet.servesHead()) {
                 int _ = fleet.refusals(each);

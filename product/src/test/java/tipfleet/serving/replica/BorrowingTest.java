@@ -66,7 +66,7 @@ class BorrowingTest {
         fleet.grow(3, 1);
         fleet.until("the segment is sealed", wiped::isCaughtUp);
 
-        assertThat(wiped.store.usage().offloadedBlocks()).isZero();
+        assertThat(wiped.store.usage().borrowedBlocks()).isZero();
         assertThat(wiped.hasParts(Indexes.TRANSACTIONS)).isFalse();
         assertThat(fleet.nodes.getFirst().hasParts(Indexes.TRANSACTIONS)).isTrue();
         fleet.assertProgress();
@@ -91,8 +91,29 @@ class BorrowingTest {
 
         fleet.until("it lacks nothing", () -> !wiped.store.lacksShare());
 
-        assertThat(unsealed).allMatch(wiped::hasFile);
+        assertThat(wiped.store.usage().borrowedBlocks()).as("the abandoned one").isOne();
+        fleet.until("it has their files", () -> unsealed.stream().allMatch(wiped::hasFile));
         fleet.assertProgress();
+    }
+
+    @Test
+    void oneThatWasOnlyPausedBorrowsOnlyAbandonedBlocks() throws IOException {
+        wiped.downloadsShare = true;
+        fleet.grow(ImportFleet.SEGMENT_BLOCKS - 4, 1);
+        fleet.assertProgress();
+        wiped.isPaused = true;
+        fleet.grow(2, 1);
+        BlockInfo abandoned = fleet.head();
+        fleet.fork(1, 2);
+        fleet.grow(3, 1);
+
+        wiped.isPaused = false;
+        fleet.until("it holds the tip", wiped::isCaughtUp);
+
+        assertThat(wiped.hasFile(abandoned)).isFalse();
+        assertThat(wiped.store.usage().borrowedBlocks()).isOne();
+        assertThat(wiped.store.lacksShare()).isFalse();
+        assertThat(fleet.refusals(wiped)).isZero();
     }
 
     @Test

@@ -152,7 +152,8 @@ final class ImportNode {
     }
 
     boolean serves() {
-        return progress.holdings() != null
+        return !isPaused
+                && progress.holdings() != null
                 && progress.holdings().holdsTip(progress.chain().tipOrder());
     }
 
