@@ -116,9 +116,11 @@ final class BlockImports {
         returning = store.othersStandIn() && (returning || plan.holdings() == null);
         // Gateways send it few calls while it lacks its share. Otherwise the archive's reads would show in the waits.
         boolean borrowsFinal = returning && store.lacksShare();
-        Set<BlockInfo> borrowed = borrower.want(returning ? borrowable(missing, borrowsFinal, roles, planned) : List.of());
+        Set<BlockInfo> borrowed =
+                borrower.want(returning ? borrowable(missing, borrowsFinal, roles, planned) : List.of());
         // The lowest blocks may settle before their turn comes, and are then borrowed too.
-        Comparator<BlockInfo> order = roles.mostUrgentFirst().thenComparingLong(block -> borrowsFinal ? -block.height() : 0);
+        Comparator<BlockInfo> order =
+                roles.mostUrgentFirst().thenComparingLong(block -> borrowsFinal ? -block.height() : 0);
         fetch(
                 missing.stream()
                         .filter(block -> !borrowed.contains(block))
