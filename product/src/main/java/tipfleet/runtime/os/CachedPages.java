@@ -1,12 +1,14 @@
 package tipfleet.runtime.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,13 +33,20 @@ public final class CachedPages implements AutoCloseable {
             Libc.function("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle CLOSE = Libc.function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
+    /** A longer read is part of a scan, and gains little from {@link HotPages}. */
+    private static final int LONGEST_HOT_BYTES = 2 * HotPages.PAGE_BYTES;
+
     private final int descriptor;
+    private final long sizeBytes;
+    private final long hotAddress;
 
     /** The reads under way, plus {@link #CLOSED}. The last one closes the descriptor, whose number may then mean another file. */
     private final AtomicInteger readers = new AtomicInteger();
 
-    /** It may wait for the disk. */
-    public CachedPages(Path file) {
+    /** It may wait for the disk. The first {@code sizeBytes} of the file must not change while it is open, since copies may be kept. */
+    public CachedPages(Path file, long sizeBytes) {
+        this.sizeBytes = sizeBytes;
+        hotAddress = HotPages.addressFor(sizeBytes);
         try (Arena arena = Arena.ofConfined()) {
             descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
         } catch (Throwable e) {
@@ -49,25 +58,34 @@ public final class CachedPages implements AutoCloseable {
 
     /** Asks the kernel to fetch a range, and does not wait for it. It is advice: a refusal is ignored. */
     public static void readAhead(Path file, long position, long length) {
-        try (CachedPages pages = new CachedPages(file)) {
+        try (CachedPages pages = new CachedPages(file, 0)) {
             pages.readAhead(position, length);
         }
     }
 
     /** Asks the kernel to drop those that it has written. */
     public static void evict(Path file) {
-        try (CachedPages pages = new CachedPages(file)) {
+        try (CachedPages pages = new CachedPages(file, 0)) {
             pages.advise(0, 0, POSIX_FADV_DONTNEED);
         }
     }
 
     /** Fills the array, or throws {@link ColdReadException}. Call it within {@link PageCache#only}. */
     public void read(long position, byte[] into) {
+        PageCache cache = PageCache.current();
+        boolean mayBeHot = into.length <= LONGEST_HOT_BYTES && position >= 0 && position <= sizeBytes - into.length;
+        HotPages hot = mayBeHot ? cache.hotPages() : null;
+        if (hot != null && hot.read(hotAddress + position, into)) {
+            return;
+        }
         if (!enter()) {
             throw new ColdReadException();
         }
         try {
-            if (!PageCache.read(descriptor, position, into)) {
+            boolean inMemory = hot != null && hot.missedAgain(hotAddress + position)
+                    ? readAndKeep(cache, hot, position, into)
+                    : cache.read(descriptor, position, into);
+            if (!inMemory) {
                 // Only some kernels start the disk for a read that must not wait.
                 readAhead(position, into.length);
                 throw new ColdReadException(true);
@@ -92,6 +110,18 @@ public final class CachedPages implements AutoCloseable {
         if (readers.getAndUpdate(count -> count | CLOSED) == 0) {
             closeDescriptor();
         }
+    }
+
+    private boolean readAndKeep(PageCache cache, HotPages hot, long position, byte[] into) {
+        int offset = (int) (position % HotPages.PAGE_BYTES);
+        long start = position - offset;
+        int wholePages = Math.ceilDiv(offset + into.length, HotPages.PAGE_BYTES) * HotPages.PAGE_BYTES;
+        MemorySegment pages = cache.read(descriptor, start, (int) Math.min(wholePages, sizeBytes - start));
+        if (pages != null) {
+            hot.keep(hotAddress + start, pages);
+            MemorySegment.copy(pages, JAVA_BYTE, offset, into, 0, into.length);
+        }
+        return pages != null;
     }
 
     private boolean enter() {

@@ -1,6 +1,7 @@
 package tipfleet.runtime.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -14,6 +15,13 @@ import java.lang.invoke.MethodHandle;
 public final class NativeMemory {
     private static final MethodHandle MALLOC = Libc.function("malloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG));
     private static final MethodHandle FREE = Libc.function("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+    private static final MethodHandle ADVISE =
+            Libc.function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MEMSET =
+            Libc.function("memset", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG));
+    private static final int MADV_HUGEPAGE = 14;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
 
     private NativeMemory() {}
 
@@ -30,6 +38,20 @@ public final class NativeMemory {
             throw new OutOfMemoryError("malloc has no " + bytes + " bytes");
         }
         return start.reinterpret(bytes);
+    }
+
+    /** Zeroed memory that is never freed, in huge pages where the kernel has them. This call takes its page faults, which may last seconds. */
+    static MemorySegment resident(long bytes) {
+        MemorySegment room = allocate(bytes + HUGE_PAGE_BYTES);
+        MemorySegment memory = room.asSlice(Math.floorMod(-room.address(), HUGE_PAGE_BYTES), bytes);
+        try {
+            int _ = (int) ADVISE.invokeExact(memory.address(), bytes, MADV_HUGEPAGE);
+            // A collection would wait for the segment's own fill.
+            long _ = (long) MEMSET.invokeExact(memory.address(), 0, bytes);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call madvise and memset", e);
+        }
+        return memory;
     }
 
     public static void free(MemorySegment memory) {

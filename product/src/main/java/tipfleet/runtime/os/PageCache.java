@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an event loop read the files that the kernel has in memory, and never wait for a disk. One thread owns it.
@@ -34,8 +35,18 @@ public final class PageCache {
             Linker.Option.captureCallState("errno"));
 
     private final MemorySegment buffer = Arena.ofAuto().allocate(BUFFER_BYTES);
-    private final MemorySegment iovec = Arena.ofAuto().allocateFrom(JAVA_LONG, buffer.address(), 0);
+    private final MemorySegment iovec = Arena.ofAuto().allocate(JAVA_LONG, 2);
     private final MemorySegment failure = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+
+    private final Supplier<@Nullable HotPages> hotPages;
+
+    public PageCache() {
+        this(new HotPagesSource()::forRead);
+    }
+
+    PageCache(Supplier<@Nullable HotPages> hotPages) {
+        this.hotPages = hotPages;
+    }
 
     /** Whether the calling thread is within {@link #only}. */
     public static boolean isOnlySource() {
@@ -47,24 +58,50 @@ public final class PageCache {
         return ScopedValue.where(CURRENT, this).call(query::get);
     }
 
-    /** Fills the array from an open descriptor, and returns false if some of it is only on the disk. Call it within {@link #only}. */
-    static boolean read(int descriptor, long position, byte[] into) {
-        PageCache cache = CURRENT.get();
-        for (int done = 0; done < into.length; ) {
-            int count = (int) cache.fill(descriptor, position + done, Math.min(BUFFER_BYTES, into.length - done));
-            if (count < 0 && (int) ERRNO.get(cache.failure, 0L) == EAGAIN) {
+    /** Call it within {@link #only}. */
+    static PageCache current() {
+        return CURRENT.get();
+    }
+
+    /** Null unless this process keeps any. Ask once for each read. */
+    @Nullable
+    HotPages hotPages() {
+        return hotPages.get();
+    }
+
+    /** Fills the array from an open descriptor, and returns false if some of it is only on the disk. */
+    boolean read(int descriptor, long position, byte[] into) {
+        for (int done = 0; done < into.length; done += BUFFER_BYTES) {
+            int count = Math.min(BUFFER_BYTES, into.length - done);
+            if (!fillBuffer(descriptor, position + done, count)) {
                 return false;
-            } else if (count <= 0) {
-                throw new ColdReadException();
             }
-            MemorySegment.copy(cache.buffer, JAVA_BYTE, 0, into, done, count);
-            done += count;
+            MemorySegment.copy(buffer, JAVA_BYTE, 0, into, done, count);
         }
         return true;
     }
 
-    private long fill(int descriptor, long position, int length) {
-        iovec.setAtIndex(JAVA_LONG, 1, length);
+    /** A range that is no longer than the buffer, until the next read. Null if some of it is only on the disk. */
+    @Nullable
+    MemorySegment read(int descriptor, long position, int length) {
+        return fillBuffer(descriptor, position, length) ? buffer.asSlice(0, length) : null;
+    }
+
+    private boolean fillBuffer(int descriptor, long position, int length) {
+        for (long done = 0, count; done < length; done += count) {
+            iovec.setAtIndex(JAVA_LONG, 0, buffer.address() + done);
+            iovec.setAtIndex(JAVA_LONG, 1, length - done);
+            count = readWithoutWaiting(descriptor, position + done);
+            if (count < 0 && (int) ERRNO.get(failure, 0L) == EAGAIN) {
+                return false;
+            } else if (count <= 0) {
+                throw new ColdReadException();
+            }
+        }
+        return true;
+    }
+
+    private long readWithoutWaiting(int descriptor, long position) {
         try {
             return (long) PREADV2.invokeExact(failure, descriptor, iovec.address(), 1, position, RWF_NOWAIT);
         } catch (Throwable e) {

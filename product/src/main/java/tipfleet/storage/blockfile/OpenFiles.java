@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Queue;
@@ -131,7 +132,8 @@ public final class OpenFiles<K> implements AutoCloseable {
     private OpenFile open(K key) {
         try {
             Path path = paths.apply(key);
-            OpenFile file = new OpenFile(FileChannel.open(path), new CachedPages(path));
+            long size = Files.size(path);
+            OpenFile file = new OpenFile(FileChannel.open(path), new CachedPages(path, size));
             byAge.add(Map.entry(key, file));
             queued.incrementAndGet();
             return file;
