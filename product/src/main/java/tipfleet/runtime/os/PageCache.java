@@ -55,7 +55,12 @@ public final class PageCache {
 
     /** Runs a query whose reads throw {@link ColdReadException} where they would wait. */
     public <T> T only(Supplier<T> query) {
-        return ScopedValue.where(CURRENT, this).call(query::get);
+        return scope().call(query::get);
+    }
+
+    /** What {@link #only} binds, for a caller that binds more at once. */
+    public ScopedValue.Carrier scope() {
+        return ScopedValue.where(CURRENT, this);
     }
 
     /** Call it within {@link #only}. */

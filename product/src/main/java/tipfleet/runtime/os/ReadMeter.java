@@ -34,5 +34,10 @@ public abstract class ReadMeter {
         return ScopedValue.where(CURRENT, this).call(query::get);
     }
 
+    /** Adds what {@link #measure} binds to those bindings. */
+    public final ScopedValue.Carrier within(ScopedValue.Carrier scope) {
+        return scope.where(CURRENT, this);
+    }
+
     protected abstract void charged(long bytes);
 }

@@ -47,8 +47,8 @@ final class SnapshotAnswers {
     private final Bodies bodies = new Bodies();
     private final AnswerCache<Admitted> cache;
     private final Prefetcher ahead = new Prefetcher();
-    private final PageCache pageCache = new PageCache();
     private final LoopMeter meter = new LoopMeter();
+    private final ScopedValue.Carrier onLoop = meter.within(new PageCache().scope());
     private final Set<OpenCall> open = new LinkedHashSet<>();
     private boolean sweepScheduled;
 
@@ -112,8 +112,7 @@ final class SnapshotAnswers {
     /** The answer's body is valid until the next run. */
     RunResult runOnLoop(Call call, Admitted admitted, QueryReads reads) {
         meter.readBytes = 0;
-        RunResult result = pageCache.only(
-                () -> meter.measure(() -> reads.suspending(() -> RunResult.of(call, admitted, source, bodies))));
+        RunResult result = reads.suspending(onLoop, () -> RunResult.of(call, admitted, source, bodies));
         if (result instanceof RunResult.Answered) {
             source.costlyPace.answeredCheapCall();
         }

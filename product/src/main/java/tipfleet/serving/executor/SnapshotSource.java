@@ -95,7 +95,8 @@ public final class SnapshotSource {
     }
 
     public SnapshotBackend backendOf(EventLoop loop) {
-        return backends.computeIfAbsent(loop, _ -> new SnapshotBackend(this, loop, queueDelay));
+        SnapshotBackend known = backends.get(loop);
+        return known != null ? known : backends.computeIfAbsent(loop, _ -> new SnapshotBackend(this, loop, queueDelay));
     }
 
     /** Whether a read from this replica's disk has been stuck for seconds, and still is. */

@@ -352,7 +352,8 @@ public final class ChainView {
     /** The results that are not null, of reads that are small whatever the ledger holds. They wait for old history side by side. */
     static <T, R> List<R> overlapped(List<T> items, Function<T, @Nullable R> read) {
         if (items.size() == 1) {
-            return Stream.ofNullable(read.apply(items.getFirst())).toList();
+            R only = read.apply(items.getFirst());
+            return only == null ? List.of() : List.of(only);
         }
         List<R> results = new ArrayList<>(items.size());
         for (int from = 0; from < items.size(); from += NeedSource.MOST_NEEDS) {

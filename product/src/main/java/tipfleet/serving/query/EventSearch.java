@@ -48,7 +48,7 @@ public final class EventSearch {
     private final ScanRange range;
     private final BiFunction<EventKey, ScanRange, List<RunEntry>> postings;
     private final ObjLongConsumer<BitSet> narrowing;
-    private final List<KeyScan> scans;
+    private final List<KeyScan> scans = new ArrayList<>();
     private final Deque<Span> spans = new ArrayDeque<>();
 
     /** The range's limit says about how many transactions will be wanted. */
@@ -68,7 +68,9 @@ public final class EventSearch {
         this.chain = chain;
         this.keys = Set.copyOf(keys);
         this.range = range;
-        scans = keys.stream().map(KeyScan::new).collect(Collectors.toCollection(ArrayList::new));
+        for (EventKey key : keys) {
+            scans.add(new KeyScan(key));
+        }
     }
 
     public boolean isFiled(StoredTransaction stored) {
@@ -81,6 +83,9 @@ public final class EventSearch {
     public void run(Predicate<StoredTransaction> wantsMore) {
         for (int wanted = range.limit(); ; wanted = Math.min(2 * wanted, SPANS_AT_ONCE * LONGEST_SPAN)) {
             List<Span> batch = nextSpans(wanted);
+            if (batch.isEmpty()) {
+                return;
+            }
             List<@Nullable List<StoredTransaction>> small =
                     OverlappedReads.each(batch, USUAL_SPAN_BYTES, span -> read(span, span.first(), span.count()));
             for (int i = 0; i < batch.size(); i++) {
@@ -88,9 +93,6 @@ public final class EventSearch {
                 if (!(whole != null ? whole.stream() : oneAtATime(batch.get(i))).allMatch(wantsMore)) {
                     return;
                 }
-            }
-            if (batch.isEmpty()) {
-                return;
             }
         }
     }
@@ -124,12 +126,13 @@ public final class EventSearch {
     }
 
     private boolean queueNextBlock() {
-        List<KeyScan> empty = scans.stream()
-                .filter(scan -> scan.queued.isEmpty() && scan.hasMore)
-                .toList();
+        List<KeyScan> empty = new ArrayList<>(scans);
+        empty.removeIf(scan -> !scan.queued.isEmpty() || !scan.hasMore);
         Iterator<List<RunEntry>> found = ChainView.overlapped(empty, scan -> postings.apply(scan.key, scan.rest))
                 .iterator();
-        empty.forEach(scan -> scan.add(found.next()));
+        for (KeyScan scan : empty) {
+            scan.add(found.next());
+        }
         scans.removeIf(scan -> scan.queued.isEmpty());
         if (scans.isEmpty()) {
             return false;

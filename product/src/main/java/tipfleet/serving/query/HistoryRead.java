@@ -53,7 +53,7 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
             if (withDerived && found.addAll(derived(chain, range, found))) {
                 found.sort(range.ascending() ? OLDEST_FIRST : OLDEST_FIRST.reversed());
             }
-            boolean _ = found.stream().allMatch(page::offer);
+            boolean _ = page.offerAll(found);
         }
         return page.build(paging::at, chain.historyFrom(paging.heights()));
     }
@@ -77,7 +77,7 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
 
     /** The transactions that belong among those, of which the account is a {@linkplain TransferRules#derivedParties derived party}. */
     private List<StoredTransaction> derived(ChainView chain, ScanRange range, List<StoredTransaction> published) {
-        StoredTransaction end = published.stream().allMatch(PageBuilder.ofTransactions(paging.limit())::offer)
+        StoredTransaction end = PageBuilder.ofTransactions(paging.limit()).offerAll(published)
                 ? null
                 : published.getLast();
         long endHeight = end == null ? -1 : end.block().height();

@@ -35,6 +35,16 @@ final class PageBuilder<T> {
         return !more;
     }
 
+    /** Offers them in turn, and returns whether it has taken all. */
+    boolean offerAll(List<T> offered) {
+        for (T item : offered) {
+            if (!offer(item)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     int room() {
         return limit - items.size();
     }

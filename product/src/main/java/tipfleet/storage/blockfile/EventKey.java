@@ -24,6 +24,9 @@ import tipfleet.storage.ethereum.TransferKind;
  * @param contract the contract of the log or the token of the transfer, or null for any
  */
 public record EventKey(int kind, Hash term, @Nullable Address contract) {
+    /** Finding a new one costs more than hashing a key, which every page of a history does. */
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Hash::newSha256);
+
     private static final int CONTRACT = 0;
     private static final int FIRST_TOPIC = 1;
     private static final int ACCOUNT = 8;
@@ -105,7 +108,7 @@ public record EventKey(int kind, Hash term, @Nullable Address contract) {
 
     /** The start of a SHA-256 hash, so that one busy contract's keys spread over all shards. */
     public Bytes digest() {
-        return Bytes.wrap(Arrays.copyOf(digest(Hash.newSha256()), Address.BYTES));
+        return Bytes.wrap(Arrays.copyOf(digest(SHA_256.get()), Address.BYTES));
     }
 
     /** The whole hash, for a caller that makes many. */

@@ -72,6 +72,12 @@ public final class QueryReads {
         return run(query);
     }
 
+    /** The same with further bindings. Nesting their scopes would cost a cheap query 3% more. */
+    public <T> T suspending(ScopedValue.Carrier scope, ScopedValue.CallableOp<T, RuntimeException> query) {
+        beginRun();
+        return scope.where(CURRENT, this).call(query);
+    }
+
     /** What the last run lacked of other machines and threads. Null if nothing, as when it stopped only for the disk. */
     public @Nullable Round takeRound() {
         Round taken = round;
@@ -225,14 +231,10 @@ public final class QueryReads {
     /** A value that later runs of the present step must see too. A key's class decides its value's. */
     @SuppressWarnings("unchecked")
     public <T> T kept(Object key, Supplier<T> first) {
-        if (notes == null) {
-            notes = new HashMap<>();
-        }
-        Object value = notes.get(key);
+        Object value = notes == null ? null : notes.get(key);
         if (value == null) {
             value = first.get();
-            notes.put(key, value);
-            keptBytes += NOTE_BYTES;
+            keep(key, value);
         }
         return (T) value;
     }
@@ -247,7 +249,7 @@ public final class QueryReads {
     public static void leave(Object key, Object value) {
         QueryReads reads = current();
         if (reads != null && reads.waiter == null) {
-            var _ = reads.kept(key, () -> value);
+            reads.keep(key, value);
         }
     }
 
@@ -259,10 +261,21 @@ public final class QueryReads {
     }
 
     private <T> T run(Supplier<T> query) {
+        beginRun();
+        return ScopedValue.where(CURRENT, this).call(query::get);
+    }
+
+    private void beginRun() {
         round = null;
         repeatedTimeChecks = Math.max(repeatedTimeChecks, timeChecks);
         timeChecks = 0;
-        return ScopedValue.where(CURRENT, this).call(query::get);
+    }
+
+    private void keep(Object key, Object value) {
+        if (notes == null) {
+            notes = new HashMap<>();
+        }
+        keptBytes += notes.putIfAbsent(key, value) == null ? NOTE_BYTES : 0;
     }
 
     private void beginWaiting() {

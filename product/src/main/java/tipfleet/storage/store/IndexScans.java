@@ -37,14 +37,27 @@ final class IndexScans {
         List<RunEntry> find(long height, ScanRange rest);
     }
 
+    private static final class Gaps {
+        final Catalog catalog;
+        private final Map<Index, List<Gap>> byKind = new ConcurrentHashMap<>();
+
+        Gaps(Catalog catalog) {
+            this.catalog = catalog;
+        }
+
+        List<Gap> of(Index kind) {
+            List<Gap> known = byKind.get(kind);
+            return known != null ? known : byKind.computeIfAbsent(kind, _ -> Gap.of(kind, catalog));
+        }
+    }
+
     private final SealedHistory sealed;
     private final BlockSearches blocks;
     private final WindowEvents events;
     private final EventReads eventReads;
 
-    /** A catalog has thousands of runs, and changes about once a minute. Keys compare by identity. */
-    private final LoadingCache<Catalog, Map<Index, List<Gap>>> gaps =
-            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(_ -> new ConcurrentHashMap<>());
+    /** A catalog has thousands of runs, and changes about once a minute. */
+    private volatile Gaps gaps = new Gaps(Catalog.EMPTY);
 
     IndexScans(SealedHistory sealed, BlockFiles files) {
         this.sealed = sealed;
@@ -67,11 +80,21 @@ final class IndexScans {
 
     /** The first of the index's gaps that a scan of the range would come to. */
     @Nullable
+    @SuppressWarnings("ReferenceEquality") // Comparing two catalogs takes as long as finding the gaps.
     Gap firstGap(Index kind, ScanRange range) {
         Catalog catalog = sealed.catalog();
-        List<Gap> all = gaps.get(catalog).computeIfAbsent(kind, _ -> Gap.of(kind, catalog));
-        return (range.ascending() ? all : all.reversed())
-                .stream().filter(gap -> gap.meets(range)).findFirst().orElse(null);
+        Gaps known = gaps;
+        if (known.catalog != catalog) {
+            known = new Gaps(catalog);
+            gaps = known;
+        }
+        List<Gap> all = known.of(kind);
+        for (Gap gap : range.ascending() ? all : all.reversed()) {
+            if (gap.meets(range)) {
+                return gap;
+            }
+        }
+        return null;
     }
 
     /**
