@@ -31,7 +31,10 @@ final class BlockBytes implements AutoCloseable {
     ByteSource of(BlockInfo block) {
         Hash hash = block.hash();
         long height = block.height();
-        newestHeight.accumulateAndGet(height, Math::max);
+        // Every loop reads the number, so it is written only when it changes.
+        if (height > newestHeight.get()) {
+            newestHeight.accumulateAndGet(height, Math::max);
+        }
         return (position, into) ->
                 (newestHeight.get() - height < recentHeights ? recent : old).read(hash, position, into);
     }
