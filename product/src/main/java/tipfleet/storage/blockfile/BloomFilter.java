@@ -38,26 +38,25 @@ public final class BloomFilter {
     }
 
     boolean mayContain(long fingerprint) {
-        return missing(fingerprint, bits(fingerprint)) == 0;
+        return (bits(fingerprint) & ~word(fingerprint)) == 0;
     }
 
-    /** A bit for each of up to 32 filters that may contain the key, with the lowest for that at {@code from}. */
-    static int askAll(BloomFilter[] filters, int from, int to, long fingerprint) {
-        long bits = bits(fingerprint);
-        int passed = 0;
-        for (int i = from; i < to; i++) {
-            // Only zero has 64 trailing zeros.
-            passed |= Long.numberOfTrailingZeros(filters[i].missing(fingerprint, bits)) >>> 6 << (i - from);
+    /** The word in which a key's {@link #bits} are all set. */
+    long word(long fingerprint) {
+        return words.getLong(wordPosition(fingerprint));
+    }
+
+    /** The bits of all the words for a range of unsigned fingerprints, with both of its ends. */
+    long union(long first, long last) {
+        long union = 0;
+        for (int at = wordPosition(first), end = wordPosition(last); at <= end; at += Long.BYTES) {
+            union |= words.getLong(at);
         }
-        return passed;
+        return union;
     }
 
     void prefetch(long fingerprint, Prefetcher ahead) {
         ahead.touch(memory, wordPosition(fingerprint), 1);
-    }
-
-    private long missing(long fingerprint, long bits) {
-        return bits & ~words.getLong(wordPosition(fingerprint));
     }
 
     private int wordPosition(long fingerprint) {
@@ -65,7 +64,7 @@ public final class BloomFilter {
     }
 
     /** A shift uses only the low six bits of its distance. */
-    private static long bits(long fingerprint) {
+    static long bits(long fingerprint) {
         long bits = 0;
         for (int i = 0; i < BITS_SET; i++) {
             bits |= 1L << (fingerprint >>> (6 * i));

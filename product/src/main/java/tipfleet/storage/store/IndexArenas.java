@@ -7,6 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.blockfile.FilterTable;
 import tipfleet.storage.run.ReferenceCount;
 
 /**
@@ -17,6 +19,7 @@ import tipfleet.storage.run.ReferenceCount;
  */
 final class IndexArenas implements AutoCloseable {
     private final boolean offHeap;
+    private final FilterTable filters = new FilterTable();
 
     /** Closing an arena waits for every running thread, which the query that lets go of an index must not do. */
     private final Queue<Arena> unused = new ConcurrentLinkedQueue<>();
@@ -37,6 +40,7 @@ final class IndexArenas implements AutoCloseable {
                     file.loadIndex(),
                     hasMember,
                     file.loadEvents(ByteBuffer::allocate),
+                    null,
                     new ReferenceCount(),
                     () -> {});
         }
@@ -44,11 +48,13 @@ final class IndexArenas implements AutoCloseable {
         Arena arena = Arena.ofShared();
         try {
             IntFunction<ByteBuffer> memory = bytes -> arena.allocate(bytes).asByteBuffer();
+            BlockIndex index = file.loadIndex(memory);
             return new IndexedBlock(
                     file,
-                    file.loadIndex(memory),
+                    index,
                     hasMember,
                     file.loadEvents(memory),
+                    filters.add(index),
                     new ReferenceCount(),
                     () -> retire(arena));
         } catch (IOException | RuntimeException e) {

@@ -5,6 +5,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.blockfile.BlockEvents;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.blockfile.FilterTable;
 import tipfleet.storage.run.ReferenceCount;
 
 /**
@@ -19,6 +20,7 @@ record IndexedBlock(
         BlockIndex index,
         boolean hasMember,
         @Nullable BlockEvents events,
+        FilterTable.@Nullable Column column,
         ReferenceCount references,
         Runnable onUnused)
         implements AutoCloseable {
@@ -34,6 +36,9 @@ record IndexedBlock(
     @Override
     public void close() {
         if (references.release()) {
+            if (column != null) {
+                column.close();
+            }
             onUnused.run();
         }
     }
