@@ -175,6 +175,32 @@ final class Dispatcher {
         }
         connection.forget();
         connections.remove(connection);
+        channel.closeFuture().addListener(_ -> port.metrics.connections.decrementAndGet());
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+        channel.pipeline().remove(SocketEvents.class);
+        channel.pipeline().remove(RequestDecoder.class);
+
+        Dispatcher taker = protocolOf(request).isLink() ? port.links.place(channel, this) : this;
+        if (taker.equals(this)) {
+            take(channel, request);
+        } else {
+            channel.deregister().addListener(_ -> taker.adopt(channel, request));
+            stopIfDone();
+        }
+    }
+
+    /** Takes a link that has left another loop. That loop calls it. A registration that fails closes the channel. */
+    private void adopt(Channel channel, HttpRequest request) {
+        loop.register(channel).addListener(registered -> {
+            if (registered.isSuccess() && !stopping && port.retiredFor == null) {
+                take(channel, request);
+            } else if (registered.isSuccess()) {
+                channel.close();
+            }
+        });
+    }
+
+    private void take(Channel channel, HttpRequest request) {
         Upgrade protocol = protocolOf(request);
         upgraded.add(channel);
         if (protocol.endsWhenDrained()) {
@@ -183,13 +209,8 @@ final class Dispatcher {
         channel.closeFuture().addListener(_ -> {
             upgraded.remove(channel);
             awaited.remove(channel);
-            port.metrics.connections.decrementAndGet();
             stopIfDone();
         });
-        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-        channel.pipeline().remove(SocketEvents.class);
-        channel.pipeline().remove(RequestDecoder.class);
-
         protocol.take(channel, request, backend);
     }
 

@@ -33,6 +33,7 @@ final class PortState {
 
     final FairBudget largeAnswers;
     final FairBudget connections;
+    final LinkPlaces links = new LinkPlaces();
     final IdleConnections idle = new IdleConnections();
 
     /** What the connections of all loops hold beside their {@link AnswerRoom}s. */

@@ -85,6 +85,7 @@ public final class QueryServer implements AutoCloseable {
             loop.execute(ShortSlices::forCallingThread);
             dispatchers.put(loop, new Dispatcher(port, backends.apply((EventLoop) loop), (EventLoop) loop, share));
         }
+        dispatchers.values().forEach(port.links::add);
         try {
             listener = listening.start(loops, this::accept);
         } catch (SetupException e) {

@@ -22,6 +22,11 @@ public interface Upgrade {
         return false;
     }
 
+    /** Whether each of its channels carries many clients' calls. The port then moves it to the loop that has the fewest such. */
+    default boolean isLink() {
+        return false;
+    }
+
     /**
      * Takes over a channel, on its event loop. The pipeline is empty and nothing has been sent, not even the 101. The
      * channel still counts towards the limit on connections, but its time-outs and memory are the taker's to bound.

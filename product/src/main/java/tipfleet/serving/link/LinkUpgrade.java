@@ -57,6 +57,11 @@ public final class LinkUpgrade implements Upgrade {
     }
 
     @Override
+    public boolean isLink() {
+        return true;
+    }
+
+    @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
         ProtocolSwitch.accept(channel, LinkFrames.PROTOCOL);
         network.acceptUpgraded(channel, LinkFrames.PROTOCOL, proved -> GatewayLink.install(proved, this, backend));
