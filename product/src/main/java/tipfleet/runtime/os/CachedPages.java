@@ -82,7 +82,7 @@ public final class CachedPages implements AutoCloseable {
             throw new ColdReadException();
         }
         try {
-            boolean inMemory = hot != null && hot.missedAgain(hotAddress + position)
+            boolean inMemory = (hot != null && hot.missedAgain(hotAddress + position))
                     ? readAndKeep(cache, hot, position, into)
                     : cache.read(descriptor, position, into);
             if (!inMemory) {

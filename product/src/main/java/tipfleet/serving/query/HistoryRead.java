@@ -77,9 +77,8 @@ public record HistoryRead(Address address, Paging paging) implements PageRead<St
 
     /** The transactions that belong among those, of which the account is a {@linkplain TransferRules#derivedParties derived party}. */
     private List<StoredTransaction> derived(ChainView chain, ScanRange range, List<StoredTransaction> published) {
-        StoredTransaction end = PageBuilder.ofTransactions(paging.limit()).offerAll(published)
-                ? null
-                : published.getLast();
+        StoredTransaction end =
+                PageBuilder.ofTransactions(paging.limit()).offerAll(published) ? null : published.getLast();
         long endHeight = end == null ? -1 : end.block().height();
         ScanRange reached = end == null
                 ? range

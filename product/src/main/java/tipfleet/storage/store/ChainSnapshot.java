@@ -78,7 +78,8 @@ final class ChainSnapshot implements Snapshot {
         this.header = header;
         this.newestFirst = chain.toArray(IndexedBlock[]::new);
         List<BlockIndex> indexes = chain.stream().map(IndexedBlock::index).toList();
-        List<FilterTable.@Nullable Column> columns = chain.stream().map(IndexedBlock::column).toList();
+        List<FilterTable.@Nullable Column> columns =
+                chain.stream().map(IndexedBlock::column).toList();
         this.transactionFilters = new ChainFilters(indexes, columns, BlockIndex::transactionKeys);
         this.accountFilters = new ChainFilters(indexes, columns, BlockIndex::accountKeys);
         this.historyFilters = new ChainFilters(indexes, columns, BlockIndex::historyKeys);

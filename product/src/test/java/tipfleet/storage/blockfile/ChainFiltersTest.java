@@ -32,8 +32,16 @@ class ChainFiltersTest {
         assertThat(columns.get(0)).isNotNull();
         assertThat(columns.get(1)).isNull();
 
-        assertPassesAll(chain, columns, BlockIndex::transactionKeys, blocks.transactionHashes.stream().map(Key::of));
-        assertPassesAll(chain, columns, BlockIndex::historyKeys, blocks.addresses.stream().map(Key::of));
+        assertPassesAll(
+                chain,
+                columns,
+                BlockIndex::transactionKeys,
+                blocks.transactionHashes.stream().map(Key::of));
+        assertPassesAll(
+                chain,
+                columns,
+                BlockIndex::historyKeys,
+                blocks.addresses.stream().map(Key::of));
     }
 
     @Test
@@ -51,7 +59,11 @@ class ChainFiltersTest {
         List<FilterTable.Column> reused = List.of(table.add(next), columns.get(41));
 
         List<BlockIndex> chain = List.of(next, old);
-        assertPassesAll(chain, reused, BlockIndex::transactionKeys, blocks.transactionHashes.stream().map(Key::of));
+        assertPassesAll(
+                chain,
+                reused,
+                BlockIndex::transactionKeys,
+                blocks.transactionHashes.stream().map(Key::of));
         ChainFilters filters = new ChainFilters(chain, reused, BlockIndex::transactionKeys);
         assertThat(blocks.transactionHashes.stream()
                         .filter(hash -> filters.candidates(Key.of(hash), 0, 1).hasNext())
