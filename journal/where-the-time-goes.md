@@ -208,3 +208,9 @@ That run lost two gateways to a bug, took a full store for granted, and never br
 Does one cell still carry 2,250 requests/s for each replica with its smaller windows, and what does an idle replica cost now? And do three zones get empty replicas back sooner once SHA-256 is compiled first, and recover from the loss of 60% of the replicas?
 
 [Three zones and one cell](three-zones-and-a-cell.md) has the answers to these last four, and the newest table.
+
+## The question of a cut, a merge and the highest rate
+
+Was the last failed loss the hosts' doing or the build's? Does a cut by the network, which leaves connections half open and the far side running, go as a pause does? Does a large merge show in the waits?
+And with a zone away, at what rate do 45 replicas and their six gateways fail, and which of them is full first? That says how few replicas would do, and whether the front that is planned for 400 will hold.
+The same hosts then carry a young ledger with logs, which has never run on them. One machine has neither their cost of packets nor their stolen time.
