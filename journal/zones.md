@@ -34,6 +34,11 @@ Benching a slow zone as a whole would be simpler, but would shed a third of the 
 On real machines, the replicas of a returning zone were benched every 13 s. Each passed its 10 s on time with no queries, and was then late under them. One that has passed is now out for only 3 s,
 unless it is late on the bench too. A simulated zone that is late whenever it serves then served 18 of 50 blocks, against 9, and a lossy zone's lag did not change. The benching itself remains.
 
+A zone could at first be set aside if half of the fleet served elsewhere, and the dead did not count. So with one zone away, a second could be. On 45 real hosts, a fork found two slowed replicas in one of the two zones that were left.
+Five more of that zone were 0.3 to 0.55 s late with the next block, and all seven were out for 10 s, though they had it a moment later. That was at the peak, just as the third zone came back from a cut, and 1,224 requests failed.
+We first suspected the returning gateways, which lacked the archive for 2 s, but the leader's log and the replicas' showed the benching. A zone is now spared only while three fifths of the live replicas serve outside it.
+The price is that a fleet in two zones waits for a late one, for up to 1.6 s a block. It has not been shown that the failures had no second cause.
+
 The first fault run then showed what the simulation could not. With one zone 200 ms away, replicas of **all** zones refused history about 3,900 times in 10 s. A search that the near owners could not finish
 waited for the far one, and its silence was taken for overload. Now a zone that mostly does not serve is not asked, and one prompt owner shows that the fleet is not overloaded.
 The same script then had 85 such refusals in all, against 4,594. The two changes were not run apart.

@@ -67,6 +67,33 @@ class ZoneStoriesTest {
         assertThat(trial.replicas()).allMatch(ReplicaHost::isReady);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {9, 120})
+    void aSlowZoneServesAtOnceWhenAnotherIsLost(int replicas) {
+        ZoneTrial trial = start(replicas);
+        trial.slowDown(1_000, 1_000);
+        trial.world.publish(5);
+        assertThat(trial.replicas()).noneMatch(ReplicaHost::isReady);
+
+        killAnotherZone(trial);
+        trial.world.scheduler.runFor(3 * SECOND / 2);
+
+        assertThat(trial.replicas()).allMatch(ReplicaHost::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 120})
+    void aLateZoneIsNotBenchedWhileAnotherIsAway(int replicas) {
+        ZoneTrial trial = start(replicas);
+        killAnotherZone(trial);
+        trial.world.publish(2);
+
+        trial.slowDown(1_000, 1_000);
+        trial.world.publish(10);
+
+        assertThat(trial.replicas()).allMatch(replica -> replica.benchings() == 0);
+    }
+
     @Test
     void aZoneThatIsLateOnlyUnderItsQueriesServesForOverAThirdOfTheTime() {
         ZoneTrial trial = start(9);
@@ -85,6 +112,17 @@ class ZoneStoriesTest {
         }
 
         assertThat(served).isGreaterThan(BLOCKS / 3);
+    }
+
+    private static void killAnotherZone(ZoneTrial trial) {
+        World world = trial.world;
+        ReplicaHost outsider = world.replicas.stream()
+                .filter(replica -> !trial.replicas().contains(replica))
+                .findFirst()
+                .orElseThrow();
+        world.replicas.stream()
+                .filter(replica -> world.zoneOf(replica.name).equals(world.zoneOf(outsider.name)))
+                .forEach(ReplicaHost::kill);
     }
 
     private static double meanLagMillis(int replicas, Consumer<ZoneTrial> fault) {

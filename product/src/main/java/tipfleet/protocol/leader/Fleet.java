@@ -242,8 +242,7 @@ final class Fleet {
     private boolean isKeptOutWithItsZone(Member member, long now) {
         return member.zone().equals(slowZones.slow())
                 && !member.probation.isOverInASlowZone(now)
-                && !counts.needsTheBenched(member.zone())
-                && counts.halfServeOutside(member.zone());
+                && !counts.needsTheBenched(member.zone());
     }
 
     /** It holds the tip, and would not hold back a block that most already have. */

@@ -131,8 +131,12 @@ final class HoldingCounts {
         return null;
     }
 
-    boolean halfServeOutside(String zone) {
-        return 2 * (serving.size() - servingIn(zone)) >= Math.max(1, fleet.size());
+    /**
+     * Whether three fifths of the live replicas serve outside this zone, which is two zones of three, less a few. A fleet has room to
+     * lose one zone, so it can spare none while another is away or catching up.
+     */
+    boolean canSpare(String zone) {
+        return 5 * (serving.size() - servingIn(zone)) >= 3 * Math.max(1, live.size());
     }
 
     boolean manyAreBenchedIn(String zone) {

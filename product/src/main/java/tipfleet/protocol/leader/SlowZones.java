@@ -53,9 +53,9 @@ final class SlowZones {
         chargedAt = now;
     }
 
-    /** The tip never goes on without two. */
+    /** The tip never goes on without two, nor without one that the fleet cannot spare. */
     @Nullable
     String slow() {
-        return slow;
+        return slow != null && counts.canSpare(slow) ? slow : null;
     }
 }
