@@ -221,6 +221,7 @@ final class GatewayCommand implements Callable<Integer> {
                     seats,
                     gateway::takesShare,
                     gateway::requests,
+                    gateway::isStarved,
                     gateway::stalls,
                     () -> gateway.report(ownHost, network.zone()),
                     gateway::setStretch));

@@ -110,14 +110,14 @@ final class Requests {
         }
     }
 
-    /** Without budget it looks again later. A slow attempt stays open meanwhile, and its answer counts. */
+    /** Without budget it looks again later. A slow attempt stays open meanwhile and may yet answer, so the budget's reserve is for the other requests. */
     private void retry(Request request, long nowMicros) {
         if (request.ended) {
             return;
         }
         if (harsh || !Objects.requireNonNull(request.lastAsked).isInRotation()) {
             waiting.addFirst(request);
-        } else if (budget.canPay(true)) {
+        } else if (budget.canPay(request.open == 0)) {
             budget.pay();
             waiting.addFirst(request);
         } else {
@@ -135,6 +135,7 @@ final class Requests {
             if (request.attempts++ > 0) {
                 tallies.at(request.dueMicros).add(Count.RETRIES, 1);
             }
+            request.open++;
             request.lastAsked = target;
             balancer.send(new Try(request, target));
         }
@@ -145,6 +146,7 @@ final class Requests {
         final String path;
         final long dueMicros;
         int attempts;
+        int open;
         boolean ended;
 
         @Nullable
@@ -182,6 +184,7 @@ final class Requests {
 
         @Override
         protected void responded(Response response, long nowMicros) {
+            request.open--;
             Judge.Grade outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
             if (outcome == Judge.Grade.NO_ANSWER && harsh) {
                 tryElsewhere(true, nowMicros);
@@ -203,6 +206,7 @@ final class Requests {
 
         @Override
         protected void unanswered(Failure reason, long nowMicros) {
+            request.open--;
             judge.unanswered(this, question, Attempt.NO_CHAIN, reason, nowMicros);
             tryElsewhere(harsh || reason == Failure.CONNECTION_FAILED, nowMicros);
             dispatch();

@@ -113,6 +113,7 @@ class StatusPageIT {
                 fleet.seats,
                 () -> true,
                 () -> 0,
+                () -> false,
                 () -> 0,
                 () -> report,
                 _ -> {});

@@ -82,7 +82,15 @@ class GatewayIT {
                 Resources gateways = new Resources()) {
             Network network = Network.loopback(fleet.credentials());
             Supplier<LoadLinks> reporting = () -> new LoadLinks(
-                    network, loop.next(), fleet.file().seats(), () -> true, () -> 0, () -> 0, () -> null, _ -> {});
+                    network,
+                    loop.next(),
+                    fleet.file().seats(),
+                    () -> true,
+                    () -> 0,
+                    () -> false,
+                    () -> 0,
+                    () -> null,
+                    _ -> {});
             Stream.generate(reporting).limit(Cells.MOST_GATEWAYS).forEach(gateways::add);
             Callable<Boolean> alarmed = () -> api
                     .get(api.uri(fleet.node("coordinator-0").endpoint(), "/v1/fleet"), FleetView.class, Child.PATIENCE)

@@ -26,6 +26,7 @@ public final class GatewayLoads {
             double weight,
             @Nullable String zone,
             int stalls,
+            boolean starved,
             @Nullable GatewayReport report,
             long nanos) {}
 
@@ -38,7 +39,7 @@ public final class GatewayLoads {
     public synchronized LoadStretch report(GatewayLoad load, long nowNanos) {
         forget(nowNanos);
         double weight = IDLE_RATE + Math.clamp(load.requestsPerSecond(), 0, Integer.MAX_VALUE);
-        gateways.put(load.id(), new Heard(weight, load.zone(), load.stalls(), load.report(), nowNanos));
+        gateways.put(load.id(), new Heard(weight, load.zone(), load.stalls(), load.starved(), load.report(), nowNanos));
         double before = sum(gateways.headMap(load.id(), false), load.zone());
         double total = sum(gateways, load.zone());
         return new LoadStretch(
@@ -46,7 +47,7 @@ public final class GatewayLoads {
                 (before + weight) / total,
                 gateways.size(),
                 countIn(load.zone()),
-                judge(Zones.key(load.zone())));
+                judge(Zones.key(load.zone())) || (load.starved() && othersHaveTime(load.zone())));
     }
 
     /** How many gateways each zone has, by its {@link Zones#key}. */
@@ -72,6 +73,15 @@ public final class GatewayLoads {
         return (int) gateways.values().stream()
                 .filter(heard -> Objects.equals(heard.zone(), zone))
                 .count();
+    }
+
+    /** Whether all but a fifth of the gateways, or all but one, keep up, with one of that zone among them. Otherwise every gateway is needed. */
+    private boolean othersHaveTime(@Nullable String zone) {
+        List<Heard> sound = gateways.values().stream()
+                .filter(heard -> !heard.starved() && !Zones.key(heard.zone()).equals(lossy))
+                .toList();
+        return gateways.size() - sound.size() <= Math.max(1, gateways.size() / 5)
+                && sound.stream().anyMatch(heard -> Objects.equals(heard.zone(), zone));
     }
 
     /** Every proof crosses the links of the gateway's zone. At most one zone can be far worse than each other one, and it must not have most gateways. */

@@ -5,7 +5,7 @@ package tipfleet.protocol.roster;
  *
  * @param gateways how many the node that dealt it knows of
  * @param inZone how many of those are in this one's zone, and so share its line. A node of release 0.8.0 leaves it 0
- * @param standAside whether it should turn unready, so that its clients go to other zones
+ * @param standAside whether it should turn unready, so that its clients go to other gateways
  */
 public record LoadStretch(double from, double to, int gateways, int inZone, boolean standAside) {
     public static final LoadStretch WHOLE = new LoadStretch(0, 1, 1);

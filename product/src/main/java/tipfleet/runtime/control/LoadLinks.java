@@ -33,16 +33,21 @@ public final class LoadLinks implements AutoCloseable {
 
     private static final LoadStretch UNHEARD = new LoadStretch(0, 1, 0);
 
+    /** A starved gateway reports at each look, so that it soon stands aside, and soon returns if the others cannot carry its load. */
+    private static final int LOOKS_PER_REPORT = 5;
+
     private final long id = ThreadLocalRandom.current().nextLong();
     private final Map<Outbox<GatewayLoad>, LoadStretch> nodes = new LinkedHashMap<>();
     private final @Nullable String zone;
     private final BooleanSupplier takesShare;
     private final LongSupplier requests;
+    private final BooleanSupplier starved;
     private final IntSupplier stalls;
     private final Supplier<@Nullable GatewayReport> reports;
     private final Consumer<LoadStretch> listener;
     private final CoordinatorLinks links;
     private final Future<?> timer;
+    private long looks;
     private long counted;
     private long countedNanos = MonotonicClock.nanos();
     private long perSecond;
@@ -60,18 +65,20 @@ public final class LoadLinks implements AutoCloseable {
             Seats seats,
             BooleanSupplier takesShare,
             LongSupplier requests,
+            BooleanSupplier starved,
             IntSupplier stalls,
             Supplier<@Nullable GatewayReport> reports,
             Consumer<LoadStretch> listener) {
         zone = network.zone();
         this.takesShare = takesShare;
         this.requests = requests;
+        this.starved = starved;
         this.stalls = stalls;
         this.reports = reports;
         this.listener = listener;
         links = new CoordinatorLinks(network, loop, seats, SERVICE, this::opened, this::replied, nodes::remove);
-        long interval = GatewayLoads.REPORT_INTERVAL;
-        timer = loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::report), interval, interval, TimeUnit.NANOSECONDS);
+        long interval = GatewayLoads.REPORT_INTERVAL / LOOKS_PER_REPORT;
+        timer = loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::look), interval, interval, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -87,18 +94,27 @@ public final class LoadLinks implements AutoCloseable {
 
     private void tell(Outbox<GatewayLoad> node) {
         if (takesShare.getAsBoolean()) {
-            node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), latest));
+            node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), starved.getAsBoolean(), latest));
         }
     }
 
-    private void report() {
+    private void look() {
+        boolean isDue = ++looks % LOOKS_PER_REPORT == 0;
+        if (isDue) {
+            measure();
+        }
+        if (isDue || starved.getAsBoolean()) {
+            nodes.keySet().stream().toList().forEach(this::tell);
+        }
+    }
+
+    private void measure() {
         long count = requests.getAsLong();
         long nowNanos = MonotonicClock.nanos();
         perSecond = (perSecond + Math.round((count - counted) * 1e9 / (nowNanos - countedNanos))) / 2;
         counted = count;
         countedNanos = nowNanos;
         latest = reports.get();
-        nodes.keySet().stream().toList().forEach(this::tell);
     }
 
     /** A node that has just started, or is cut off from some gateways, knows fewer than another. */

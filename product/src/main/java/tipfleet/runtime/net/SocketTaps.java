@@ -39,8 +39,22 @@ public final class SocketTaps implements IoHandler {
     private final Map<Integer, Tap> byDescriptor = new HashMap<>();
     private final ByteBuffer received = ByteBuffer.allocateDirect(PACKET_BYTES);
 
+    private boolean hasEvents;
+    private long polledNanos;
+    private long readUntilNanos = System.nanoTime();
+
     SocketTaps(IoHandler epoll) {
         this.epoll = epoll;
+    }
+
+    /** Call it on a loop. */
+    public static SocketTaps ofThisLoop() {
+        return OF_LOOP.get();
+    }
+
+    /** The loop has read whatever reached its sockets before this {@link System#nanoTime}. Only up to then can it tell that a peer was silent. */
+    public long readUntilNanos() {
+        return readUntilNanos;
     }
 
     /** Call it on the channel's loop. Null gives every packet to Netty again, as registering the channel afresh does. */
@@ -66,7 +80,10 @@ public final class SocketTaps implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        return epoll.run(context);
+        hasEvents = false;
+        int handled = epoll.run(context);
+        readUntilNanos = hasEvents ? polledNanos : System.nanoTime();
+        return handled;
     }
 
     @Override
@@ -103,6 +120,10 @@ public final class SocketTaps implements IoHandler {
 
         @Override
         public void handle(IoRegistration registration, IoEvent event) {
+            if (!hasEvents) {
+                hasEvents = true;
+                polledNanos = System.nanoTime();
+            }
             if (reader == null || !((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN) || !tryRead(reader)) {
                 channel.handle(registration, event);
             }

@@ -89,6 +89,11 @@ public final class Transport {
         return ArchiveReads.LOOPS.next();
     }
 
+    /** All of those. */
+    public static EventLoopGroup archiveLoops() {
+        return ArchiveReads.LOOPS;
+    }
+
     public static EventLoopGroup eventLoops(String name, int threads) {
         return eventLoops(name, threads, DefaultEventExecutorChooserFactory.INSTANCE);
     }

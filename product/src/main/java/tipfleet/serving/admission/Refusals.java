@@ -33,6 +33,8 @@ public final class Refusals {
 
     public static final Refused NO_ROOM =
             new Refused("overloaded", "this server has too many large answers waiting for their clients; retry");
+    public static final Refused NO_TIME =
+            new Refused("overloaded", "this server has more requests than it has time for; retry on another");
     public static final Refused GATEWAY_FULL =
             new Refused("overloaded", "the gateway has too many large answers on their way; retry");
     public static final Refused FLEET_FULL =

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,9 @@ public final class QueryMetrics {
     /** The port's open connections. */
     public final AtomicInteger connections = new AtomicInteger();
 
+    /** Requests that were refused because this process's own threads were behind. */
+    public final LongAdder shed = new LongAdder();
+
     public QueryMetrics(PrometheusRegistry registry) {
         this.registry = registry;
         responses = counter("tipfleet_query_responses_total", "Responses sent", "route", "status");
@@ -65,6 +69,7 @@ public final class QueryMetrics {
                 .withoutExemplars()
                 .register(registry);
         Metrics.gauge(registry, "tipfleet_query_connections", "Open connections", connections::get);
+        Metrics.counter(registry, "tipfleet_query_shed_total", "Requests refused for lack of time here", shed::sum);
         durations = Histogram.builder()
                 .name("tipfleet_query_duration_seconds")
                 .help("From a request's arrival until its response was ready to send")

@@ -87,6 +87,11 @@ final class ClientConnection {
         return named != null && isProxy ? port.limits.proxies().clientIn(named) : peer;
     }
 
+    /** Whether that sender's next request is refused for lack of time. */
+    boolean isShed(Sender sender) {
+        return dispatcher.shedder.sheds(clientOf(sender).share());
+    }
+
     /** Of what has just been read. */
     long arrivalNanos() {
         return dispatcher.arrivalNanos(channel, isNew);
@@ -412,14 +417,19 @@ final class ClientConnection {
             case Route.Gated _ when surplus -> pending.refused(Refusals.CONNECTIONS);
             case Route.Gated _ when refusesAsLost(request) -> pending.refused(lostRefusal());
             case Route.Gated route
-            when route.equals(OrdinaryRequests.UNREAD) -> {
-                pending.refused(Refusals.OVERLOADED);
+            when route.equals(OrdinaryRequests.UNREAD) || (open == null && !admit(pending)) -> {
+                port.metrics.shed.increment();
+                pending.refused(Refusals.NO_TIME);
                 dispatcher.backend.refusedUnread();
             }
             case Route.Rpc _, Route.Translated _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
             case Route.Gated route -> begin(pending, route);
         }
         return true;
+    }
+
+    private boolean admit(PendingRequest pending) {
+        return dispatcher.shedder.admit(pending.client());
     }
 
     private void begin(PendingRequest pending, Route.Gated route) {

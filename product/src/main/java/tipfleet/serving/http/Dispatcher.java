@@ -58,8 +58,8 @@ final class Dispatcher {
     final SharedTurns streams;
     final Crowds watchers;
     final RequestSampler sampler = new RequestSampler();
-    final SocketBacklog backlog = new SocketBacklog();
     final SendBuffer sendBuffer = new SendBuffer();
+    final Shedder shedder;
 
     private final EventLoop loop;
     private final long maxHeldBytes;
@@ -87,6 +87,7 @@ final class Dispatcher {
         this.streams = new SharedTurns(backend, loop);
         this.watchers = new Crowds(backend, loop);
         this.writes = new WriteTurns(loop);
+        this.shedder = new Shedder(port, loop);
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = ClientTimeouts.tickNanos(port.limits);

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -53,12 +54,12 @@ final class OrdinaryRequests {
     /** The next request, or null if it is not an ordinary one. Do not call it again after that. */
     @Nullable
     ParsedRequest next() {
-        return next(false);
+        return next(_ -> false);
     }
 
-    /** With {@code toRefuse}, a REST query that ends the packet gets {@link #UNREAD} for its route. Its parameters are most of what it costs. */
+    /** If its sender is one {@code toRefuse}, a REST query that ends the packet gets {@link #UNREAD} for its route. Its parameters are most of what it costs. */
     @Nullable
-    ParsedRequest next(boolean toRefuse) {
+    ParsedRequest next(Predicate<Sender> toRefuse) {
         HttpMethod method = skip("GET /") ? HttpMethod.GET : skip("POST /") ? HttpMethod.POST : null;
         if (method == null) {
             return null;
@@ -114,7 +115,7 @@ final class OrdinaryRequests {
         at += body.length();
         boolean isQuery =
                 method.equals(HttpMethod.GET) && target.startsWith("/v1/") && !target.startsWith("/v1/stream");
-        Route route = toRefuse && isQuery && targetStart == "GET ".length() && at == packet.length
+        Route route = isQuery && targetStart == "GET ".length() && at == packet.length && toRefuse.test(sender)
                 ? UNREAD
                 : Call.routeOf(method, target, body);
         return route instanceof Route.Stream

@@ -1,5 +1,6 @@
 package tipfleet.serving.http;
 
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,12 @@ final class PortState {
 
     /** When a large answer was last refused for lack of memory. */
     volatile long lackedRoomNanos = Timing.LONG_AGO;
+
+    /** The other threads that its requests need, which {@link Laps} pass through. */
+    volatile List<EventLoop> furtherLoops = List.of();
+
+    /** When those last showed that the process is behind. */
+    volatile long behindNanos = Timing.LONG_AGO;
 
     volatile boolean draining;
 

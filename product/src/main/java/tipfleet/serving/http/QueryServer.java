@@ -104,6 +104,16 @@ public final class QueryServer implements AutoCloseable {
         listener.pipeline().addFirst(new ConnectionFlood(listener, port.metrics));
     }
 
+    /** Names the other threads that its requests need, so that it sheds load when those are behind too. */
+    public void dependOn(List<EventLoop> loops) {
+        port.furtherLoops = List.copyOf(loops);
+    }
+
+    /** Whether the process has so lately been unable to keep up with the requests. Any thread may ask. */
+    public boolean wasBehindWithin(long nanos) {
+        return System.nanoTime() - port.behindNanos < nanos;
+    }
+
     /** Has that loop, which must never read a disk, stand in while one of the port's is stuck. Close the result first. */
     public Standby standby(EventLoop loop) {
         return new Standby(loop, listener, dispatchers.keySet(), port);

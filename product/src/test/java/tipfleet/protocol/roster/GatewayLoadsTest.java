@@ -66,4 +66,40 @@ class GatewayLoadsTest {
         assertThat(loads.report(new GatewayLoad(3, 0, "zone-0", 50), 0).standAside())
                 .isTrue();
     }
+
+    @Test
+    void oneStarvedGatewayStandsAsideUntilItTriesAgain() {
+        reportSound(3);
+
+        assertThat(standsAside(0, "a", true)).isTrue();
+        assertThat(standsAside(1, "a", false)).isFalse();
+        assertThat(standsAside(0, "a", false)).isFalse();
+    }
+
+    @Test
+    void starvedGatewaysReturnOnceTheyAreMoreThanAFifth() {
+        reportSound(12);
+        assertThat(standsAside(0, "a", true)).isTrue();
+        assertThat(standsAside(1, "a", true)).isTrue();
+
+        assertThat(standsAside(2, "a", true)).isFalse();
+        assertThat(standsAside(0, "a", true)).isFalse();
+    }
+
+    @Test
+    void onlyGatewayOfAZoneStaysThoughItIsStarved() {
+        reportSound(9);
+
+        assertThat(standsAside(9, "b", true)).isFalse();
+    }
+
+    private void reportSound(int gateways) {
+        for (int id = 0; id < gateways; id++) {
+            standsAside(id, "a", false);
+        }
+    }
+
+    private boolean standsAside(int id, String zone, boolean starved) {
+        return loads.report(new GatewayLoad(id, 0, zone, 0, starved, null), 0).standAside();
+    }
 }

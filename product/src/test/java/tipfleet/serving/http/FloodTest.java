@@ -40,6 +40,7 @@ class FloodTest implements Backend {
     private final List<Wire> crowd = new ArrayList<>();
     private final AtomicInteger chancesForImports = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
+    private volatile boolean refusalsAreSlow;
 
     @BeforeEach
     void connect() throws IOException {
@@ -75,9 +76,20 @@ class FloodTest implements Backend {
         assertThat(chancesForImports).hasValue(refusedUnread);
     }
 
-    /** JSON-RPC's refusal must name the call, so it is parsed. On a core that is slow enough, any refusal costs as much. */
+    @Test
+    void jsonRpcIsShedTooAndItsRefusalNamesTheCall() throws Exception {
+        sendAll(Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":\"mine\",\"method\":\"eth_blockNumber\"}"));
+
+        for (Wire wire : crowd) {
+            assertThat(wire.read().at("/id")).isEqualTo("mine");
+        }
+        assertThat(calls.get() * SLOW.toMillis()).as("the time spent on calls").isLessThan(1700);
+    }
+
+    /** On a core that is slow enough, any refusal costs as much as a call does here. */
     @Test
     void everyRefusalComesWithinTwoSecondsHoweverSlowTheCore() throws Exception {
+        refusalsAreSlow = true;
         long beganNanos = System.nanoTime();
         sendAll(Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}"));
 
@@ -103,15 +115,22 @@ class FloodTest implements Backend {
     @Override
     public void answer(Call call, Recipient recipient) {
         calls.incrementAndGet();
-        for (long end = System.nanoTime() + SLOW.toNanos(); System.nanoTime() < end; ) {
-            LockSupport.parkNanos(end - System.nanoTime());
-        }
+        work();
         recipient.refused(Refusals.NOT_READY);
     }
 
     @Override
     public void refusedUnread() {
         chancesForImports.incrementAndGet();
+        if (refusalsAreSlow) {
+            work();
+        }
+    }
+
+    private static void work() {
+        for (long end = System.nanoTime() + SLOW.toNanos(); System.nanoTime() < end; ) {
+            LockSupport.parkNanos(end - System.nanoTime());
+        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,23 @@ class LinkTest {
 
         answer(call, 5);
         assertThat(sent.outcome.get()).isEqualTo(answerOf(5));
+    }
+
+    @Test
+    void gatewayThatStoodStillWithAFrameOnItsWayDoesNotTakeTheReplicaForSilent() throws Exception {
+        Semaphore pause = new Semaphore(0);
+        pair.replicasEnd.eventLoop().execute(pause::acquireUninterruptibly);
+        pair.send();
+        eventually().until(() -> pair.atGateway(() -> pair.link.silenceNanos(System.nanoTime())) > 0);
+
+        long grewNanos = pair.atGateway(() -> {
+            long beforeNanos = pair.link.silenceNanos(System.nanoTime());
+            pause.release();
+            TimeUnit.NANOSECONDS.sleep(CallLink.DEAD_SILENCE_NANOS);
+            return pair.link.silenceNanos(System.nanoTime()) - beforeNanos;
+        });
+
+        assertThat(grewNanos).isZero();
     }
 
     @Test
