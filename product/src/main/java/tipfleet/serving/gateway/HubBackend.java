@@ -71,7 +71,7 @@ final class HubBackend implements Backend {
         return serveLost;
     }
 
-    /** A call on its way to the hub, where it takes the outcome. It and {@link Answered} are classes because a gateway's JVM makes lambdas slowly. */
+    /** A call on its way to the hub, where it takes the outcome. */
     private final class Asked implements Runnable, Recipient {
         private final Forwarder forwarder;
         private final Executor fromHub;
@@ -97,25 +97,16 @@ final class HubBackend implements Backend {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            fromHub.execute(new Answered(HubBackend.this, client, forwarder.proofs.generation(), tip, answer));
+            long provedBy = forwarder.proofs.generation();
+            fromHub.execute(() -> {
+                generation = provedBy;
+                client.answered(tip, answer);
+            });
         }
 
         @Override
         public void refused(Refused refused) {
             fromHub.execute(() -> client.refused(refused));
-        }
-    }
-
-    private record Answered(
-            HubBackend backend,
-            Recipient client,
-            long generation,
-            @Nullable TipName tip,
-            Answer answer) implements Runnable {
-        @Override
-        public void run() {
-            backend.generation = generation;
-            client.answered(tip, answer);
         }
     }
 }
