@@ -63,7 +63,7 @@ public final class TipPolls implements AutoCloseable {
         network.fleet().expectSeats(book.seats().size());
         poller = new TipPoller(book.seats(), new Host());
         timer = new DeadlineTimer(loop, this::nextDeadlineNanos, this::tick);
-        wake = Lifecycle.orCrash(() -> timer.run(_ -> {}));
+        wake = Lifecycle.orCrash(() -> timer.run(this::tick));
         dialers = new SeatDialers(
                 book,
                 book.seats().stream().filter(seat -> !seat.equals(self)).toList(),

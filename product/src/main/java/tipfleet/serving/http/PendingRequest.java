@@ -40,6 +40,10 @@ final class PendingRequest implements Recipient {
     @Nullable
     Watch watch;
 
+    /** The next in its {@link RequestQueue}. */
+    @Nullable
+    PendingRequest next;
+
     private final ClientConnection connection;
     private volatile boolean waiting = true;
 

@@ -1,22 +1,31 @@
 package tipfleet.serving.http;
 
 import io.netty.channel.ChannelConfig;
-import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.api.Route;
 
 /**
  * One connection's requests that have no response on the wire yet, oldest first. The oldest few have been started. It
  * stops the socket being read while too many have not.
+ *
+ * <p>The requests themselves form the list. Among hundreds of connections, each further object is a wait for memory.
  */
 final class RequestQueue {
     /** This many may be in progress, and with this many more waiting, the socket is not read. */
     static final int MAX_PIPELINED = 64;
 
+    /** Less than the connection's own objects take. So an ordinary request never touches the count that all loops share. */
+    private static final int UNCOUNTED_BYTES = 512;
+
     private final ChannelConfig socket;
     private final RequestDecoder decoder;
-    private final ArrayDeque<PendingRequest> started = new ArrayDeque<>(4);
-    private final ArrayDeque<PendingRequest> waiting = new ArrayDeque<>(4);
+    private @Nullable PendingRequest oldest;
+    private @Nullable PendingRequest firstWaiting;
+    private @Nullable PendingRequest newest;
+    private int started;
+    private int waiting;
+    private boolean paused;
     private int window = MAX_PIPELINED;
     private int heldBytes;
     private boolean ending;
@@ -27,10 +36,12 @@ final class RequestQueue {
     }
 
     void add(PendingRequest pending) {
-        waiting.add(pending);
+        append(pending);
+        waiting++;
         heldBytes += pending.request.weightBytes();
         ending |= pending.last;
-        if (waiting.size() >= MAX_PIPELINED) {
+        if (waiting >= MAX_PIPELINED) {
+            paused = true;
             socket.setAutoRead(false);
         }
     }
@@ -38,16 +49,18 @@ final class RequestQueue {
     /** Null if none may start now. JSON-RPC waits for its turn, since an upstream node must not get a call twice. */
     @Nullable
     PendingRequest startNext() {
-        PendingRequest next = waiting.peek();
+        PendingRequest next = firstWaiting;
         if (next == null
-                || started.size()
+                || started
                         >= (next.request.route() instanceof Route.Rpc
                                         || next.request.route() instanceof Route.Translated
                                 ? 1
                                 : window)) {
             return null;
         }
-        started.add(waiting.remove());
+        firstWaiting = next.next;
+        started++;
+        waiting--;
         return next;
     }
 
@@ -59,32 +72,49 @@ final class RequestQueue {
     /** Removes the oldest request, if it has its response. */
     @Nullable
     PendingRequest takeFinished() {
-        PendingRequest oldest = started.peek();
-        if (oldest == null || oldest.response == null) {
+        PendingRequest first = oldest();
+        if (first == null || first.response == null) {
             return null;
         }
-        heldBytes -= oldest.request.weightBytes() + oldest.responseBytes;
+        heldBytes -= first.request.weightBytes() + first.responseBytes;
         window = Math.min(window + 1, MAX_PIPELINED);
-        return started.remove();
+        started--;
+        oldest = first.next;
+        newest = oldest == null ? null : newest;
+        first.next = null;
+        return first;
     }
 
     /** Gives up all that was started after the oldest, to be done again later, and one at a time at first. */
     void backOff() {
         window = 1;
-        while (started.size() > 1) {
-            heldBytes -= started.getLast().responseBytes;
-            waiting.addFirst(started.removeLast().restarted());
+        if (started <= 1) {
+            return;
+        }
+        PendingRequest rest = Objects.requireNonNull(oldest).next;
+        newest = oldest;
+        firstWaiting = null;
+        for (; rest != null; rest = rest.next) {
+            if (started > 1) {
+                heldBytes -= rest.responseBytes;
+                started--;
+                waiting++;
+                append(rest.restarted());
+            } else {
+                append(rest);
+            }
         }
     }
 
     /** The oldest request, if it has been started. */
     @Nullable
     PendingRequest oldest() {
-        return started.peek();
+        return started > 0 ? oldest : null;
     }
 
     void resumeIfRoom() {
-        if (waiting.size() < MAX_PIPELINED / 2 && !socket.isAutoRead()) {
+        if (paused && waiting < MAX_PIPELINED / 2) {
+            paused = false;
             socket.setAutoRead(true);
         }
     }
@@ -93,16 +123,19 @@ final class RequestQueue {
     void seal() {
         ending = true;
         decoder.stop();
-        PendingRequest newest = waiting.isEmpty() ? started.peekLast() : waiting.peekLast();
         if (newest != null) {
             newest.last = true;
         }
     }
 
     void cancelAll() {
-        started.forEach(PendingRequest::cancel);
-        started.clear();
-        waiting.clear();
+        for (PendingRequest each = oldest; each != null && started > 0; each = each.next, started--) {
+            each.cancel();
+        }
+        oldest = null;
+        firstWaiting = null;
+        newest = null;
+        waiting = 0;
         heldBytes = 0;
     }
 
@@ -112,7 +145,7 @@ final class RequestQueue {
     }
 
     boolean isEmpty() {
-        return started.isEmpty() && waiting.isEmpty();
+        return oldest == null;
     }
 
     /** Whether part of a request has arrived and the rest has not. */
@@ -122,10 +155,25 @@ final class RequestQueue {
 
     /** The room of the large answers that have not been written yet. */
     long reservedBytes() {
-        return started.stream().mapToLong(pending -> pending.reservedBytes).sum();
+        long bytes = 0;
+        for (PendingRequest each = oldest; each != null; each = each.next) {
+            bytes += each.reservedBytes;
+        }
+        return bytes;
     }
 
     int heldBytes() {
-        return heldBytes + decoder.heldBytes();
+        return (heldBytes < UNCOUNTED_BYTES ? 0 : heldBytes) + decoder.heldBytes();
+    }
+
+    /** Adds one that has not been started. */
+    private void append(PendingRequest pending) {
+        if (newest == null) {
+            oldest = pending;
+        } else {
+            newest.next = pending;
+        }
+        newest = pending;
+        firstWaiting = firstWaiting == null ? pending : firstWaiting;
     }
 }

@@ -32,7 +32,6 @@ final class Responses {
 
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
-    private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
     private static final byte[] LEAST_COST = costLine(1);
     private static final byte[] GZIP = lines("Content-Encoding: gzip", "Vary: Accept-Encoding");
     private static final byte[] CHUNKED = lines("Transfer-Encoding: chunked");
@@ -204,11 +203,10 @@ final class Responses {
     }
 
     private static void end(ResponseWriter out, PendingRequest to, Status status, ByteBuf head, ByteBuffer body) {
-        if (status.allowsBody()) {
-            head.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
-            head.writeBytes(END_OF_LINE);
-        }
-        head.writeBytes(END_OF_LINE);
+        head.writeBytes(
+                status.allowsBody()
+                        ? ("Content-Length: " + body.remaining() + "\r\n\r\n").getBytes(US_ASCII)
+                        : END_OF_LINE);
         if (status.allowsBody() && !to.request.headOnly()) {
             out.body(body);
         }
