@@ -54,7 +54,7 @@ public final class LoadLinks implements AutoCloseable {
     private @Nullable GatewayReport latest;
 
     /**
-     * @param takesShare whether the gateway should be counted. While it is false nothing is reported, and the nodes forget the gateway
+     * @param takesShare while it is false the gateway is counted, but reports no rate, so that the cells are dealt to the others
      * @param requests counts all that the gateway has had
      * @param reports is asked once a second, on the loop
      * @param listener runs on the loop, and must not block. The last stretch stands during an outage
@@ -93,9 +93,8 @@ public final class LoadLinks implements AutoCloseable {
     }
 
     private void tell(Outbox<GatewayLoad> node) {
-        if (takesShare.getAsBoolean()) {
-            node.send(new GatewayLoad(id, perSecond, zone, stalls.getAsInt(), starved.getAsBoolean(), latest));
-        }
+        long rate = takesShare.getAsBoolean() ? perSecond : 0;
+        node.send(new GatewayLoad(id, rate, zone, stalls.getAsInt(), starved.getAsBoolean(), latest));
     }
 
     private void look() {

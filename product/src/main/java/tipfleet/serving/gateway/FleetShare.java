@@ -30,10 +30,10 @@ record FleetShare(
         return new FleetShare(listed, owners, cellParts, cellSizes, leftToOthers, inOtherZones);
     }
 
-    /** For a list of only a part of the fleet, which is taken to be spread evenly over the cells. */
-    FleetShare limitedTo(List<Endpoint> listed) {
-        List<Integer> sizes = Collections.nCopies(cellParts.size(), listed.size() / cellParts.size());
-        return new FleetShare(listed, owners, cellParts, sizes, Set.of(), inOtherZones);
+    /** For a list of only a part of the fleet, which is taken to be spread evenly over the cells. Those replicas of it are only spares. */
+    FleetShare limitedTo(List<Endpoint> listed, Set<String> spares) {
+        List<Integer> sizes = Collections.nCopies(cellParts.size(), (listed.size() - spares.size()) / cellParts.size());
+        return new FleetShare(listed, owners, cellParts, sizes, spares, inOtherZones);
     }
 
     /** The cell for a call, given a random number from 0 to 1. */

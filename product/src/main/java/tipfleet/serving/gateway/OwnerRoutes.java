@@ -31,7 +31,7 @@ final class OwnerRoutes implements OwnerLinks {
         boolean leftToOthers = false;
         for (String id : ids) {
             LinkedReplica replica = pool.named(id);
-            if (replica != null && !isHost(replica) && forwarder.chooser.isOutsideSlice(replica, cell)) {
+            if (replica != null && !isHost(replica) && forwarder.chooser.isOutsideSlice(replica)) {
                 leftToOthers = true;
             } else if (replica != null && replica.link.takesSearches()) {
                 found.add(replica);

@@ -8,10 +8,13 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +110,31 @@ class ShareDealerTest {
         assertThat(loadedLinks)
                 .hasSize(replicas)
                 .allSatisfy((_, links) -> assertThat(links).isBetween(8L, 16L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400,4,4", "400,48,4", "400,200,2", "40,90,2", "100,400,4"})
+    void gatewaysThatEachListAPartOfTheFleetLeaveNoReplicaIdleOrCrowded(int replicas, int gateways, int parts) {
+        Random random = new Random(gateways);
+        List<GatewayLoad> reports = Stream.generate(() -> new GatewayLoad(random.nextLong(), 0, null))
+                .limit(gateways)
+                .toList();
+        GatewayLoads loads = new GatewayLoads();
+        reports.forEach(report -> loads.report(report, 0));
+        List<String> ids = ids(replicas);
+        Owners owners = Owners.of(ids);
+
+        List<String> loaded = new ArrayList<>();
+        for (int i = 0; i < gateways; i++) {
+            List<String> listed = ids.subList(i % parts * replicas / parts, (i % parts + 1) * replicas / parts);
+            Set<String> spares =
+                    ShareDealer.outsideSliceOfList(Set.copyOf(listed), owners, loads.report(reports.get(i), 0));
+            listed.stream().filter(id -> !spares.contains(id)).forEach(loaded::add);
+        }
+
+        assertThat(loaded.stream().collect(groupingBy(id -> id, counting())))
+                .hasSize(replicas)
+                .allSatisfy((_, links) -> assertThat(links).isLessThanOrEqualTo(24));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,15 @@ class ShareTest {
         eventually().until(() -> answeringCells().equals(Set.of(0, 3)));
     }
 
+    @Test
+    void shortListAmongVeryManyGatewaysIsUsedOnlyInPart() {
+        front.gateway.setStretch(new LoadStretch(0.5, 0.501, 1000));
+        front.gateway.setReplicas(endpointsIn(0, 3));
+        eventually().until(() -> !front.gateway.takesShare());
+
+        eventually().until(() -> answeringReplicas(200), names -> names.size() <= 4 && !names.contains(""));
+    }
+
     private List<Endpoint> endpointsIn(Integer... cells) {
         return inCells(cells).stream().map(ScriptedReplica::endpoint).toList();
     }
@@ -83,15 +93,21 @@ class ShareTest {
                 .toList();
     }
 
-    /** Of some queries that have owners, and some that have none. */
     private Set<Integer> answeringCells() throws IOException {
-        Set<Integer> cells = new TreeSet<>();
-        for (int i = 0; i < 10; i++) {
+        return answeringReplicas(10).stream()
+                .map(id -> id.isEmpty() ? -1 : owners.cellOf(id))
+                .collect(Collectors.toSet());
+    }
+
+    /** Of some queries that have owners, and some that have none. A refusal gives the empty name. */
+    private Set<String> answeringReplicas(int queries) throws IOException {
+        Set<String> names = new TreeSet<>();
+        for (int i = 0; i < queries; i++) {
             Hash hash = new Hash(0, 0, 0, ThreadLocalRandom.current().nextLong());
             Wire.Response response =
                     front.send(Wire.request("GET", (i % 2 == 0 ? "/v1/transactions/" : "/v1/blocks/") + hash));
-            cells.add(response.status() == 200 ? owners.cellOf(response.body().split(" ", -1)[0]) : -1);
+            names.add(response.status() == 200 ? response.body().split(" ", -1)[0] : "");
         }
-        return cells;
+        return names;
     }
 }

@@ -52,6 +52,9 @@ final class SimulatedFleet {
     long nowNanos;
     long archiveNanos = 25 * MILLISECOND;
 
+    /** A starved hub gets round to its timers less often. */
+    long sweepNanos = Forwarder.SWEEP_MILLIS * MILLISECOND;
+
     /** Whether the gateways fail to meet every need. */
     boolean needsFail;
 
@@ -164,7 +167,12 @@ final class SimulatedFleet {
             forwarder = new Forwarder(this, this, random.split());
             slots = new GatewaySlots(forwarder.requests::sum, nowNanos);
             owners = new OwnerRoutes(forwarder);
-            every(Forwarder.SWEEP_MILLIS * MILLISECOND, forwarder::sweep);
+            after(random.nextLong(sweepNanos), this::sweep);
+        }
+
+        private void sweep() {
+            forwarder.sweep();
+            after(sweepNanos, this::sweep);
         }
 
         @Override

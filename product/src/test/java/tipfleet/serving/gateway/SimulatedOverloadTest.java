@@ -47,6 +47,19 @@ class SimulatedOverloadTest {
         assertCopesWithASurge(fleet);
     }
 
+    @Test
+    void hubThatSeldomGetsToItsTimersStillRefusesWithinTwoSeconds() {
+        var fleet = new SimulatedFleet(seed, 1, 8, 1);
+        fleet.sweepNanos = 300_000_000;
+        fleet.archiveNanos = 10_000_000_000L;
+
+        List<Request> requests = fleet.run(3, 100);
+        fleet.run(5, 0);
+
+        assertThat(requests.stream().mapToLong(request -> request.refusalMillis).max().orElseThrow())
+                .isBetween(1000L, 2000L);
+    }
+
     private static void assertCopesWithASurge(SimulatedFleet fleet) {
         double capacity = fleet.capacity();
         fleet.run(2, USUAL * capacity);
