@@ -1,5 +1,6 @@
 package tipfleet.lab.bench;
 
+import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

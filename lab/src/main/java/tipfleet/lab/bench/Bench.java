@@ -1,5 +1,6 @@
 package tipfleet.lab.bench;
 
+import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -15,6 +16,8 @@ import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.Progress;
 import tipfleet.lab.load.PublishLog;
+import tipfleet.lab.load.Workload;
+import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.report.Line;
 import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportText;
@@ -80,7 +83,7 @@ public final class Bench {
             var progress = new Progress(out, settings.workload()).andThen(results);
             LoadReport report = meter.measure(ledger, urls, settings.workload(), progress);
             out.print(ReportText.of(report));
-            boolean nodesLasted = reportDeadNodes(fleet);
+            boolean nodesLasted = reportDeadNodes(fleet, out);
             OneCorePhase.Rates oneCore = settings.search().steps() > 0 && nodesLasted
                     ? new OneCorePhase(settings, meter, ledger, out)
                             .run(replicas, fleet.nodes(Role.GATEWAY).getFirst(), admin)
@@ -93,7 +96,8 @@ public final class Bench {
         }
     }
 
-    private boolean reportDeadNodes(LocalFleet fleet) throws IOException {
+    /** Returns whether every node is alive. */
+    static boolean reportDeadNodes(LocalFleet fleet, PrintWriter out) throws IOException {
         List<LocalNode> dead =
                 fleet.startedNodes().stream().filter(node -> !node.isAlive()).toList();
         for (LocalNode node : dead) {
@@ -127,23 +131,22 @@ public final class Bench {
                 oneCore == null ? "not measured" : Long.toString(oneCore.direct()));
     }
 
-    private Duration fleetTime() {
-        return START_UP.plus(settings.workload().warmUp())
-                .plus(settings.workload().duration());
+    static Duration fleetTime(Workload workload) {
+        return START_UP.plus(workload.warmUp()).plus(workload.duration());
     }
 
     private Duration wholeTime() {
-        return fleetTime().plus(OneCorePhase.expectedTime(settings.search()));
+        return fleetTime(settings.workload()).plus(OneCorePhase.expectedTime(settings.search()));
     }
 
     private long diskBytes() {
         int lastingReplicas = Math.min(settings.replicas(), OneCorePhase.REPLICAS);
-        return Math.max(diskBytes(settings.replicas(), fleetTime()), diskBytes(lastingReplicas, wholeTime()));
+        return Math.max(diskBytes(settings.ledger(), settings.replicas(), fleetTime(settings.workload())), diskBytes(settings.ledger(), lastingReplicas, wholeTime()));
     }
 
     /** The feed keeps at most one more copy. */
-    private long diskBytes(int replicas, Duration time) {
-        double blockBytes = settings.ledger().blockBytes() * (replicas * DISK_PER_BLOCK_BYTE + 1);
-        return (long) (settings.ledger().blocksIn(time) * blockBytes);
+    static long diskBytes(LedgerSettings ledger, int replicas, Duration time) {
+        double blockBytes = ledger.blockBytes() * (replicas * DISK_PER_BLOCK_BYTE + 1);
+        return (long) (ledger.blocksIn(time) * blockBytes);
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.lab.bench;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

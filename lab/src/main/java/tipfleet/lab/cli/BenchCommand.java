@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tipfleet.lab.bench.Bench;
 import tipfleet.lab.bench.BenchSettings;
-import tipfleet.lab.bench.Cores;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.load.WorkloadFile;
 import tipfleet.lab.report.ResultFile;
@@ -21,7 +21,7 @@ import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "bench",
-        subcommands = BenchCostCommand.class,
+        subcommands = {BenchCostCommand.class, BenchMachineCommand.class},
         description = {
             "Measure the wait, the tip lag and one core's rate on a throw-away fleet.",
             "By default, 25MB blocks with forks and the standard mix at 20,000 requests/s for 3m after a warm-up of"

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.CoordinatorNode;
 import tipfleet.coordinator.node.FleetFounding;
@@ -139,6 +140,11 @@ public final class LocalFleet implements AutoCloseable {
     /** Those that have ever been started, alive or not. */
     public List<LocalNode> startedNodes() {
         return nodes.stream().filter(LocalNode::wasStarted).toList();
+    }
+
+    /** The process id of each node that has been started, by the node's name. */
+    public Map<String, Long> processes() {
+        return startedNodes().stream().collect(Collectors.toMap(LocalNode::id, LocalNode::pid));
     }
 
     public List<LocalNode> nodes(Role role) {

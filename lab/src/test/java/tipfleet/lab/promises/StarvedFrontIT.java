@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.lab.bench.Cores;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.testing.KnownIssue;
 
 /** Known issues of fronts that have no processor time to spare. They need four cores to themselves: give {@code -Doverload=true}. */

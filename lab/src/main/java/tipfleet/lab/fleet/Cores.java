@@ -1,4 +1,4 @@
-package tipfleet.lab.bench;
+package tipfleet.lab.fleet;
 
 import static java.util.stream.Collectors.joining;
 
@@ -24,7 +24,7 @@ public final class Cores {
     }
 
     /** The processors that this process may run on, in rising order. */
-    static List<Integer> allowed() throws IOException {
+    public static List<Integer> allowed() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith("Cpus_allowed_list:"))
                 .flatMap(line -> RANGE.matcher(line).results())
@@ -35,14 +35,14 @@ public final class Cores {
                 .toList();
     }
 
-    static List<String> pinned(List<Integer> cores, List<String> command) {
+    public static List<String> pinned(List<Integer> cores, List<String> command) {
         var pinned = new ArrayList<>(List.of("taskset", "--cpu-list", listed(cores)));
         pinned.addAll(command);
         return pinned;
     }
 
     /** Moves every thread of a running process. taskset stops at a thread that has just ended, and is then run again. */
-    static void move(ProcessHandle process, List<Integer> cores) throws IOException, InterruptedException {
+    public static void move(ProcessHandle process, List<Integer> cores) throws IOException, InterruptedException {
         var command = List.of("taskset", "--all-tasks", "--pid", "--cpu-list", listed(cores), "" + process.pid());
         for (int tries = 1; !succeeds(command); tries++) {
             if (tries == MOST_TRIES) {
@@ -52,7 +52,7 @@ public final class Cores {
     }
 
     /** Finds out now, and not minutes into the run. */
-    static void requirePinnable(int core) throws IOException, InterruptedException {
+    public static void requirePinnable(int core) throws IOException, InterruptedException {
         if (!succeeds(pinned(List.of(core), List.of("true")))) {
             throw new SetupException("taskset cannot pin a process to core " + core + "; give another --core");
         }
