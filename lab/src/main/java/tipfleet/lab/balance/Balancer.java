@@ -45,9 +45,10 @@ public final class Balancer {
             Duration slowAfter,
             Duration timeout,
             RandomGenerator random) {
+        var packets = new Packets();
         targets = replicas.stream()
                 .distinct()
-                .map(address -> new Target(address, owner))
+                .map(address -> new Target(address, owner, packets))
                 .toList();
         // One more connection may be carrying a health check.
         maxOutstanding = Math.clamp(DESCRIPTORS / 4 * 3 / balancers / targets.size() - 1, 1, connections);

@@ -1,7 +1,5 @@
 package tipfleet.lab.balance;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.buffer.ByteBuf;
 
 /** One request at one replica. It ends exactly once, with a response or without, and may be found slow before that. */
@@ -40,7 +38,7 @@ public abstract class Exchange {
     /** Writes the whole request: a bare GET, unless this is overridden. */
     protected void writeRequest(ByteBuf out) {
         target.writeRequestStart(out, "GET", path);
-        out.writeCharSequence("\r\n", ISO_8859_1);
+        out.writeByte('\r').writeByte('\n');
     }
 
     /** The response is valid only during the call. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * replica does. Netty's decoder makes objects of all their headers, which took a sixth of a client's time.
  */
 public final class Response {
+    private static final int USUAL_HEAD_BYTES = 448;
     private static final int MAX_HEAD_BYTES = 2048;
 
     /** A page has up to 32 MiB of data, in hex. */
@@ -21,12 +22,16 @@ public final class Response {
     private static final String END_OF_HEAD = "\r\n\r\n";
     private static final String CONNECTION = "Connection";
 
+    /** It may go on beyond {@link #headLength}. */
     private final String head;
+
+    private final int headLength;
     private final int status;
     private ByteBuf body = Unpooled.EMPTY_BUFFER;
 
-    private Response(String head) throws ProtocolException {
+    private Response(String head, int headLength) throws ProtocolException {
         this.head = head;
+        this.headLength = headLength;
         status = number(head.substring(VERSION.length(), VERSION.length() + 3));
     }
 
@@ -48,17 +53,24 @@ public final class Response {
 
     /** Takes a whole head from the buffer, or takes nothing and returns null. */
     private static @Nullable Response readHead(ByteBuf in) throws ProtocolException {
-        int seen = Math.min(in.readableBytes(), MAX_HEAD_BYTES);
-        String text = in.toString(in.readerIndex(), seen, ISO_8859_1);
+        String text = beginning(in, USUAL_HEAD_BYTES);
         int end = text.indexOf(END_OF_HEAD);
-        if (end < 0 && seen < MAX_HEAD_BYTES) {
+        if (end < 0) {
+            text = beginning(in, MAX_HEAD_BYTES);
+            end = text.indexOf(END_OF_HEAD);
+        }
+        if (end < 0 && text.length() < MAX_HEAD_BYTES) {
             return null;
         }
         if (end < VERSION.length() + 3 || !text.startsWith(VERSION)) {
             throw new ProtocolException("not the head of an HTTP/1.1 response");
         }
         in.skipBytes(end + END_OF_HEAD.length());
-        return new Response(text.substring(0, end + "\r\n".length()));
+        return new Response(text, end + "\r\n".length());
+    }
+
+    private static String beginning(ByteBuf in, int mostBytes) {
+        return in.toString(in.readerIndex(), Math.min(in.readableBytes(), mostBytes), ISO_8859_1);
     }
 
     public int status() {
@@ -71,7 +83,7 @@ public final class Response {
 
     public @Nullable String header(String name) {
         for (int line = head.indexOf('\n') + 1;
-                line + name.length() < head.length();
+                line + name.length() < headLength;
                 line = head.indexOf('\n', line) + 1) {
             int colon = line + name.length();
             if (head.charAt(colon) == ':' && head.regionMatches(true, line, name, 0, name.length())) {

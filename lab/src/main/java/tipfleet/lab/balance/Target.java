@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica as one event loop sees it, with that loop's connections to it. */
 public final class Target {
+    /** There an acknowledgement costs less than the waits for memory, at both ends, of taking turns among many connections. */
+    private static final int MOST_WARM_ON_LOOPBACK = 4;
+
     private final ReplicaAddress address;
     private final String url;
     private final byte[] versionAndHost;
     private final Owner owner;
+    private final Packets packets;
+    private final int mostWarm;
     private final Set<PooledConnection> open = new LinkedHashSet<>();
 
     /** The idle connections that can still acknowledge their last response in a request, oldest first. */
@@ -30,9 +35,11 @@ public final class Target {
     long heardMicros = Long.MIN_VALUE / 2;
     long probedMicros = Long.MIN_VALUE / 2;
 
-    Target(ReplicaAddress address, Owner owner) {
+    Target(ReplicaAddress address, Owner owner, Packets packets) {
         this.address = address;
         this.owner = owner;
+        this.packets = packets;
+        mostWarm = address.socket().getAddress().isLoopbackAddress() ? MOST_WARM_ON_LOOPBACK : Integer.MAX_VALUE;
         url = address.url().toString();
         versionAndHost = (" HTTP/1.1\r\nHost: " + address.url().getRawAuthority() + "\r\n").getBytes(ISO_8859_1);
     }
@@ -52,8 +59,8 @@ public final class Target {
 
     /** Writes the request line and the Host header. */
     public void writeRequestStart(ByteBuf out, String method, String path) {
-        out.writeCharSequence(method, ISO_8859_1);
-        out.writeByte(' ').writeBytes(path.getBytes(ISO_8859_1)).writeBytes(versionAndHost);
+        out.writeBytes(method.getBytes(ISO_8859_1)).writeByte(' ');
+        out.writeBytes(path.getBytes(ISO_8859_1)).writeBytes(versionAndHost);
     }
 
     int outstanding() {
@@ -63,7 +70,7 @@ public final class Target {
     void send(Exchange exchange) {
         PooledConnection connection = takeIdle(exchange.sentMicros);
         if (connection == null) {
-            connection = new PooledConnection(this, owner);
+            connection = new PooledConnection(this, owner, packets);
             open.add(connection);
         }
         connection.send(exchange);
@@ -85,6 +92,9 @@ public final class Target {
 
     void release(PooledConnection connection) {
         warm.add(connection);
+        if (warm.size() > mostWarm) {
+            cold.add(warm.remove());
+        }
     }
 
     void forget(PooledConnection connection) {

@@ -11,6 +11,7 @@ final class JsonText {
     /** Holds the largest page: 100 transactions with the most data. */
     private static final int CAPACITY = 300_000;
 
+    private static final int MOST_DIGITS = 19;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -43,7 +44,18 @@ final class JsonText {
     }
 
     JsonText number(long value) {
-        return raw(Long.toString(value));
+        if (value < 0) {
+            return raw(Long.toString(value));
+        }
+        int digits = 1;
+        for (long power = 10; digits < MOST_DIGITS && value >= power; power *= 10) {
+            digits++;
+        }
+        length += digits;
+        for (int at = length - 1; at >= length - digits; at--, value /= 10) {
+            bytes[at] = (byte) ('0' + value % 10);
+        }
+        return this;
     }
 
     JsonText hash(Hash hash) {

@@ -30,6 +30,7 @@ import tipfleet.runtime.net.Transport;
 @Timeout(60)
 class BalancerTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final String LARGE = "0123456".repeat(100_000);
 
     private final EventLoopGroup loops = Transport.eventLoops("balancer", 1);
     private final EventLoop loop = loops.next();
@@ -73,8 +74,52 @@ class BalancerTest {
         assertThat(usedByThreeInARow()).isSubsetOf(opened);
     }
 
+    @Test
+    void onLoopbackOnlyFourConnectionsTakeTurnsAfterABurst() {
+        assertThat(open(20)).hasSize(20);
+
+        assertThat(Stream.generate(() -> onLoop("/").join()).limit(20).distinct())
+                .hasSize(4);
+    }
+
+    @Test
+    void requestThatOverfillsTheSocketArrivesWholeOnANewConnectionAndOnAUsedOne() {
+        String path = "/length?" + "x".repeat(20 << 20);
+        String length = Integer.toString(("GET " + path + " HTTP/1.1\r\nHost: "
+                        + balancer.targets().getFirst().address().url().getAuthority() + "\r\n\r\n")
+                .length());
+
+        assertThat(onLoop(path).join()).isEqualTo(length);
+        assertThat(onLoop(path).join()).isEqualTo(length);
+    }
+
+    @Test
+    void responsesOfManyPacketsArriveWholeSideBySide() {
+        var bodies = loop.submit(() -> List.of(send("/large"), send("/large")))
+                .syncUninterruptibly()
+                .getNow();
+
+        assertThat(bodies).allMatch(body -> body.join().equals(LARGE));
+    }
+
+    @Test
+    void connectionThatIsClosedOrRefusedFailsItsExchange() {
+        assertThat(onLoop("/close").join()).isEqualTo("CONNECTION_FAILED");
+
+        listener.close().syncUninterruptibly();
+        assertThat(onLoop("/").join()).isEqualTo("CONNECTION_FAILED");
+    }
+
     private Set<String> openThree() {
-        return loop.submit(() -> List.of(send("/"), send("/"), send("/"))).syncUninterruptibly().getNow().stream()
+        return open(3);
+    }
+
+    private Set<String> open(int count) {
+        return loop
+                .submit(() -> Stream.generate(() -> send("/")).limit(count).toList())
+                .syncUninterruptibly()
+                .getNow()
+                .stream()
                 .map(CompletableFuture::join)
                 .collect(Collectors.toSet());
     }
@@ -104,13 +149,30 @@ class BalancerTest {
     }
 
     private static final class Server extends SimpleChannelInboundHandler<ByteBuf> {
+        private final StringBuilder received = new StringBuilder();
+
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
-            if (request.toString(US_ASCII).startsWith("GET / ")) {
-                String name = context.channel().remoteAddress().toString();
-                context.writeAndFlush(Unpooled.copiedBuffer(
-                        "HTTP/1.1 200 OK\r\nContent-Length: " + name.length() + "\r\n\r\n" + name, US_ASCII));
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) {
+            received.append(packet.toString(US_ASCII));
+            if (received.indexOf("\r\n\r\n", received.length() - 4) < 0) {
+                return;
             }
+            String request = received.toString();
+            received.setLength(0);
+            if (request.startsWith("GET / ")) {
+                answer(context, context.channel().remoteAddress().toString());
+            } else if (request.startsWith("GET /length")) {
+                answer(context, Integer.toString(request.length()));
+            } else if (request.startsWith("GET /large")) {
+                answer(context, LARGE);
+            } else if (request.startsWith("GET /close")) {
+                context.close();
+            }
+        }
+
+        private static void answer(ChannelHandlerContext context, String body) {
+            context.writeAndFlush(Unpooled.copiedBuffer(
+                    "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body, US_ASCII));
         }
     }
 }
