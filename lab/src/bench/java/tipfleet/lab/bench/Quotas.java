@@ -1,6 +1,5 @@
 package tipfleet.lab.bench;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import tipfleet.lab.fleet.Cores;
 
 /** Gives nodes a processor quota, as a container has. Close it once they have ended. */
 final class Quotas implements AutoCloseable {

@@ -1,6 +1,5 @@
 package tipfleet.lab.bench;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
@@ -17,11 +17,11 @@ import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.Progress;
 import tipfleet.lab.load.PublishLog;
 import tipfleet.lab.load.Workload;
-import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.report.Line;
 import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportText;
 import tipfleet.lab.synthetic.FeedDestination;
+import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.Role;
@@ -141,7 +141,9 @@ public final class Bench {
 
     private long diskBytes() {
         int lastingReplicas = Math.min(settings.replicas(), OneCorePhase.REPLICAS);
-        return Math.max(diskBytes(settings.ledger(), settings.replicas(), fleetTime(settings.workload())), diskBytes(settings.ledger(), lastingReplicas, wholeTime()));
+        return Math.max(
+                diskBytes(settings.ledger(), settings.replicas(), fleetTime(settings.workload())),
+                diskBytes(settings.ledger(), lastingReplicas, wholeTime()));
     }
 
     /** The feed keeps at most one more copy. */

@@ -1,6 +1,5 @@
 package tipfleet.lab.bench;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.lab.load.ClientDeadlines;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.LoadRun;

@@ -186,8 +186,7 @@ public final class MachineBench {
                 ReportText.millis(p99),
                 ReportText.millis(goal));
         if (p99 > goal) {
-            String full = use.fullPart();
-            out.println("Full: " + (full.isEmpty() ? "nothing on average, so the waits come from stalls" : full));
+            out.println("Full: " + use.fullPart().orElse("nothing on average, so the waits come from stalls"));
         }
         return met;
     }

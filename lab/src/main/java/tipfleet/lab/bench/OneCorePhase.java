@@ -1,11 +1,11 @@
 package tipfleet.lab.bench;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.report.Count;

@@ -3,7 +3,6 @@ package tipfleet.lab.bench;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.runtime.os.Libc;
 import tipfleet.runtime.os.SetupException;
 

@@ -2,7 +2,6 @@ package tipfleet.lab.bench;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import tipfleet.lab.fleet.Cores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import tipfleet.lab.fleet.Cores;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;

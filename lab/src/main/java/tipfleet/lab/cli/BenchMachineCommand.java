@@ -12,6 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tipfleet.lab.bench.MachineBench;
+import tipfleet.lab.fleet.MachineSize;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.load.WorkloadFile;
 
@@ -36,16 +37,30 @@ final class BenchMachineCommand implements Callable<Integer> {
             description = "Where to make the fleet's folder, which is deleted afterwards.")
     private Path scratch;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "This and the next three follow the cores by default.")
-    private @Nullable Integer replicas;
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "Each uses as many cores as it needs.")
+    private int replicas;
 
-    @Option(names = "--gateways", paramLabel = "N", description = "With 0, clients ask the replicas.")
-    private @Nullable Integer gateways;
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "With 0, clients ask the replicas.")
+    private int gateways;
 
-    @Option(names = "--gateway-threads", paramLabel = "N", description = "Each gateway's threads for clients.")
+    @Option(
+            names = "--gateway-threads",
+            paramLabel = "N",
+            description = "For each gateway. By default they share three cores in eight.")
     private @Nullable Integer gatewayThreads;
 
-    @Option(names = "--client-threads", paramLabel = "N", description = "The load client's threads.")
+    @Option(
+            names = "--client-threads",
+            paramLabel = "N",
+            description = "By default, one for each of three cores in eight.")
     private @Nullable Integer clientThreads;
 
     @Option(
@@ -63,18 +78,19 @@ final class BenchMachineCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        int cores = Runtime.getRuntime().availableProcessors();
+        var machine = MachineSize.ofThisMachine();
         WorkloadFile chosen = workloadOptions.resolve(
-                Workload.standard(cores * RATE_PER_CORE, Duration.ofMinutes(1), Duration.ofSeconds(40)));
+                Workload.standard(machine.cores() * RATE_PER_CORE, Duration.ofMinutes(1), Duration.ofSeconds(40)));
         var settings = new MachineBench.Settings(
                 scratch,
-                requireNonNullElse(replicas, Math.max(2, cores / 8)),
-                requireNonNullElse(gateways, Math.max(1, cores * 3 / 8)),
-                requireNonNullElse(gatewayThreads, 1),
-                requireNonNullElse(clientThreads, Math.max(1, cores * 3 / 8)),
+                replicas,
+                gateways,
+                requireNonNullElse(gatewayThreads, machine.gatewayThreads(gateways)),
+                requireNonNullElse(clientThreads, machine.clientThreads()),
                 ledgerOptions.resolve(chosen.ledger(), BenchCommand.DEFAULT_BLOCK_BYTES),
                 chosen.workload(),
                 waitGoal);
-        return Interruption.allow(() -> new MachineBench(settings, spec.commandLine().getOut()).run() ? 0 : 1);
+        return Interruption.allow(
+                () -> new MachineBench(settings, spec.commandLine().getOut()).run() ? 0 : 1);
     }
 }

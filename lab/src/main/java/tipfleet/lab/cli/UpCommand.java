@@ -19,8 +19,10 @@ import picocli.CommandLine.Option;
 import tipfleet.cli.ArchiveOptions;
 import tipfleet.cli.ReplicaOptions;
 import tipfleet.cli.SizeConverter;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.fleet.MachineSize;
 import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -53,7 +55,8 @@ final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--replicas",
             paramLabel = "N",
-            description = "Default: 5. Resuming with fewer drains the rest, and with more undoes that.")
+            description =
+                    "Default: 5, or 3 with under four cores. Resuming with fewer drains the rest, and with more undoes that.")
     private @Nullable Integer replicas;
 
     @Option(names = "--coordinators", paramLabel = "N", description = "1, 3 or 5. Default: 3.")
@@ -119,6 +122,7 @@ final class UpCommand implements Callable<Integer> {
             description = ReplicaOptions.DISK_BUDGET)
     private @Nullable Long diskBudget;
 
+    private final MachineSize machine = MachineSize.ofThisMachine();
     private volatile boolean stopping;
 
     @Override
@@ -129,7 +133,10 @@ final class UpCommand implements Callable<Integer> {
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
-            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir).withGateway(gatewayOptions())));
+            FleetSettings shape = settings.fleet(dir);
+            LocalFleet fleet = open.add(LocalFleet.open(
+                    shape.withGateway(gatewayOptions(shape.gateways())),
+                    settings.hasDemoLedger() ? machine.demoJvmOptions() : List.of()));
             settings.save(dir);
             fleet.startAll();
 
@@ -147,7 +154,7 @@ final class UpCommand implements Callable<Integer> {
             publisher.ifPresent(UpCommand::reportEnd);
             // Closed first, so that stopping the fleet is not reported as a fault.
             open.add(() -> stopping = true);
-            watch(admin, new Resizing(replicasBefore, settings.replicas()));
+            watch(admin, new Resizing(replicasBefore, settings.replicas()), new FullParts(fleet.processes()));
             return 0;
         }
     }
@@ -157,7 +164,7 @@ final class UpCommand implements Callable<Integer> {
             throw new SetupException("--gateways must be 1 or more");
         }
         boolean resuming = UpSettings.savedIn(dir);
-        UpSettings old = resuming ? UpSettings.read(dir) : UpSettings.DEMO;
+        UpSettings old = resuming ? UpSettings.read(dir) : UpSettings.demo(machine.demoReplicas());
         UpSettings settings = new UpSettings(
                 UpSettings.VERSION,
                 requireNonNullElse(replicas, old.replicas()),
@@ -225,15 +232,16 @@ final class UpCommand implements Callable<Integer> {
                         "The ledger has stopped" + (failure == null ? "." : ": " + failure.getMessage())));
     }
 
-    private void watch(AdminClient admin, Resizing resizing) throws InterruptedException {
+    private void watch(AdminClient admin, Resizing resizing, FullParts full) throws IOException, InterruptedException {
         TipTicker ticker = new TipTicker();
         long beganNanos = System.nanoTime();
         boolean reachable = true;
         while (!Thread.interrupted()) {
+            boolean starting = System.nanoTime() - beganNanos < START_UP.toNanos();
+            full.look().filter(_ -> !starting).ifPresent(part -> System.out.println("Full: " + part));
             try {
                 FleetView view = admin.fleet();
                 resizing.advance(view, admin);
-                boolean starting = System.nanoTime() - beganNanos < START_UP.toNanos();
                 ticker.lines(view, starting).forEach(System.out::println);
                 reachable = true;
             } catch (IOException | ApiException e) {
@@ -246,8 +254,8 @@ final class UpCommand implements Callable<Integer> {
         }
     }
 
-    private String[] gatewayOptions() {
-        List<String> options = new ArrayList<>(List.of("--threads", "1"));
+    private String[] gatewayOptions(int count) {
+        List<String> options = new ArrayList<>(List.of("--threads", Integer.toString(machine.gatewayThreads(count))));
         if (upstream != null) {
             Collections.addAll(options, "--upstream", upstream.toString());
         }

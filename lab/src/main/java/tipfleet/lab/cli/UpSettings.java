@@ -32,15 +32,19 @@ record UpSettings(
         @Nullable ArchiveLocation archive,
         @Nullable Long diskBudget) {
     static final int VERSION = 1;
-    static final UpSettings DEMO =
-            new UpSettings(VERSION, 5, 3, 1, 1, 0, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null, null);
 
+    private static final long DEMO_BLOCK_BYTES = 20_000;
     private static final String FILE = "up.json";
     private static final long DEMO_DISK_BYTES = 1_000_000_000;
 
     enum Ledger {
         SYNTHETIC,
         NONE
+    }
+
+    static UpSettings demo(int replicas) {
+        return new UpSettings(
+                VERSION, replicas, 3, 1, 1, 0, 7000, Ledger.SYNTHETIC, DEMO_BLOCK_BYTES, 2000, 1, null, null);
     }
 
     static boolean savedIn(Path directory) {
@@ -81,8 +85,12 @@ record UpSettings(
         }
     }
 
+    boolean hasDemoLedger() {
+        return ledger == Ledger.SYNTHETIC && blockBytes == DEMO_BLOCK_BYTES;
+    }
+
     /** A demo stops its ledger once its folder has about a gigabyte of blocks. A chosen block size has no such limit. */
     long blockLimit() {
-        return blockBytes == DEMO.blockBytes ? DEMO_DISK_BYTES / (blockBytes * replicas) : Long.MAX_VALUE;
+        return hasDemoLedger() ? DEMO_DISK_BYTES / (blockBytes * replicas) : Long.MAX_VALUE;
     }
 }

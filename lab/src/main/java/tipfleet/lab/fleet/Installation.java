@@ -21,6 +21,11 @@ public final class Installation {
 
     /** Runs one of tipfleet's commands as the launcher would, with the JVM options in {@code etc/jvm/OPTIONS.options}. */
     public static List<String> command(String options, String subcommand) {
+        return command(options, List.of(), subcommand);
+    }
+
+    /** The same with further JVM options, which {@code JAVA_OPTS} can override. */
+    static List<String> command(String options, List<String> jvmOptions, String subcommand) {
         Path jar = located("tipfleet.jar");
         Path main = NODES.contains(subcommand) ? jar : jar.resolveSibling("tipfleet-lab.jar");
         List<String> command = new ArrayList<>();
@@ -31,6 +36,7 @@ public final class Installation {
             command.add("-XX:AOTCache=" + cache);
         }
         command.add("-Djava.library.path=" + jar.resolveSibling("lib/native"));
+        command.addAll(jvmOptions);
         Pattern.compile("\\S+")
                 .matcher(System.getenv().getOrDefault("JAVA_OPTS", ""))
                 .results()

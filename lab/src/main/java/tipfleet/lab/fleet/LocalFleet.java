@@ -35,13 +35,13 @@ public final class LocalFleet implements AutoCloseable {
     private final List<LocalNode> nodes = new ArrayList<>();
     private boolean closed;
 
-    private LocalFleet(FleetSettings settings, Credentials credentials, DataDirectory lock) {
+    private LocalFleet(FleetSettings settings, List<String> jvmOptions, Credentials credentials, DataDirectory lock) {
         this.settings = settings;
         this.credentials = credentials;
         this.lock = lock;
         for (Role role : Role.values()) {
             for (int index = 0; index < settings.count(role); index++) {
-                nodes.add(describe(role, index));
+                nodes.add(describe(role, index, jvmOptions));
             }
         }
     }
@@ -69,13 +69,18 @@ public final class LocalFleet implements AutoCloseable {
 
     /** Creates or resumes the fleet, and starts no node: for callers that start them in their own way. */
     public static LocalFleet open(FleetSettings settings) throws IOException {
+        return open(settings, List.of());
+    }
+
+    /** The same, with further options for every node's JVM. */
+    public static LocalFleet open(FleetSettings settings, List<String> jvmOptions) throws IOException {
         Path credentialsFolder = FleetFile.credentials(settings.directory());
         DataDirectory lock = DataDirectory.open(settings.directory().resolve("logs"), "any", "fleet");
         boolean opened = false;
         try {
             boolean isNew = !Credentials.existIn(credentialsFolder);
             LocalFleet fleet = new LocalFleet(
-                    settings, isNew ? Credentials.generate() : Credentials.load(credentialsFolder), lock);
+                    settings, jvmOptions, isNew ? Credentials.generate() : Credentials.load(credentialsFolder), lock);
             fleet.requireFreePorts();
             if (isNew) {
                 fleet.found(credentialsFolder);
@@ -229,11 +234,11 @@ public final class LocalFleet implements AutoCloseable {
         }
     }
 
-    private LocalNode describe(Role role, int index) {
+    private LocalNode describe(Role role, int index, List<String> jvmOptions) {
         String id = id(role, index);
         Endpoint endpoint = endpoint(role, index);
         String data = settings.directory().resolve(id).toString();
-        List<String> command = new ArrayList<>(Installation.command(role.toString(), role.toString()));
+        List<String> command = new ArrayList<>(Installation.command(role.toString(), jvmOptions, role.toString()));
         if (role != Role.GATEWAY) {
             command.addAll(List.of("--id", id, "--data", data));
         }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param cores how many processors this process may use
  * @param idleCores how many of those did nothing, on average
  * @param stolenCores how many the hypervisor kept from the machine
+ * @param threads the busiest come first
  */
 public record MachineUse(int cores, double idleCores, double stolenCores, List<ThreadUse> threads) {
     /** Beyond this share of its time, a thread or a machine keeps requests waiting. */
@@ -95,31 +97,25 @@ public record MachineUse(int cores, double idleCores, double stolenCores, List<T
         return cores - idleCores;
     }
 
-    public boolean isMachineFull() {
-        return busyCores() > FULL * cores;
-    }
-
-    /** The busiest come first. */
-    public List<ThreadUse> fullThreads() {
-        return threads.stream().filter(thread -> thread.busy() > FULL).toList();
-    }
-
-    /** Names what was full, or is empty. On a full machine every thread waits, so none is named. */
-    public String fullPart() {
-        if (isMachineFull()) {
-            return String.format(Locale.ROOT, "the machine, with %.1f of %d cores busy", busyCores(), cores);
+    /** Names what was full. On a full machine every thread waits, so none is named. No request waits for a compiler. */
+    public Optional<String> fullPart() {
+        if (busyCores() > FULL * cores) {
+            return Optional.of(
+                    String.format(Locale.ROOT, "the machine, with %.1f of %d cores busy", busyCores(), cores));
         }
-        List<ThreadUse> full = fullThreads();
+        List<ThreadUse> full = threads.stream()
+                .filter(thread -> thread.busy() > FULL && !thread.name.contains("Compiler"))
+                .toList();
         if (full.isEmpty()) {
-            return "";
+            return Optional.empty();
         }
-        return String.format(
+        return Optional.of(String.format(
                 Locale.ROOT,
                 "thread %s of %s%s, while %.1f of %d cores were idle",
                 full.getFirst().name,
                 full.getFirst().process,
                 full.size() == 1 ? "" : " and " + (full.size() - 1) + " more",
                 idleCores,
-                cores);
+                cores));
     }
 }

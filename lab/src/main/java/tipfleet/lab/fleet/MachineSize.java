@@ -1,0 +1,31 @@
+package tipfleet.lab.fleet;
+
+import java.util.List;
+
+/** How a fleet and its clients share the cores of one machine. journal/one-large-machine.md has the shapes that were tried. */
+public record MachineSize(int cores) {
+    private static final int FEW_CORES = 4;
+
+    public static MachineSize ofThisMachine() {
+        return new MachineSize(Runtime.getRuntime().availableProcessors());
+    }
+
+    /** For each gateway. Together they get three cores in eight, which is their part of a request's cost. */
+    public int gatewayThreads(int gateways) {
+        return Math.max(1, cores * 3 / 8 / Math.max(1, gateways));
+    }
+
+    public int clientThreads() {
+        return Math.max(1, cores * 3 / 8);
+    }
+
+    /** Every node is a JVM, whose start takes seconds of a core. */
+    public int demoReplicas() {
+        return cores < FEW_CORES ? 3 : 5;
+    }
+
+    /** On few cores the optimising compiler takes a third of a fleet's start, and a demo's small blocks do not need it. */
+    public List<String> demoJvmOptions() {
+        return cores < FEW_CORES ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+    }
+}
