@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.fleet.MachineSize;
 import tipfleet.lab.fleet.MachineUse;
 import tipfleet.lab.fleet.MachineUse.ThreadUse;
 import tipfleet.lab.load.ClientDeadlines;
@@ -88,19 +89,27 @@ public final class MachineBench {
                     .withGateways(settings.gateways())
                     .with(Role.GATEWAY, "--threads", Integer.toString(settings.gatewayThreads()))
                     .movedToFreePorts();
-            try (var fleet = LocalFleet.start(shape);
-                    var api = new ApiClient(fleet.credentials());
-                    var publisher = Publisher.start(
-                            settings.ledger(),
-                            new FeedDestination(api, fleet.feedUrls()),
-                            Publisher.ENDLESS,
-                            new PublishLog(published::add, null))) {
-                boolean met = measure(fleet, time);
-                if (publisher.finished().isDone()) {
-                    publisher.await();
-                }
+            var machine = MachineSize.ofThisMachine();
+            try (var fleet = LocalFleet.open(shape, role -> machine.jvmOptions(role, settings.replicas()))) {
+                fleet.startAll();
+                boolean met = measureWhilePublishing(fleet, time);
                 return Bench.reportDeadNodes(fleet, out) && met;
             }
+        }
+    }
+
+    private boolean measureWhilePublishing(LocalFleet fleet, Duration time) throws IOException, InterruptedException {
+        try (var api = new ApiClient(fleet.credentials());
+                var publisher = Publisher.start(
+                        settings.ledger(),
+                        new FeedDestination(api, fleet.feedUrls()),
+                        Publisher.ENDLESS,
+                        new PublishLog(published::add, null))) {
+            boolean met = measure(fleet, time);
+            if (publisher.finished().isDone()) {
+                publisher.await();
+            }
+            return met;
         }
     }
 

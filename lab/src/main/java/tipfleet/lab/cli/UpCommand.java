@@ -44,6 +44,7 @@ import tipfleet.runtime.os.Units;
             "On a folder that has a fleet, it resumes that fleet with the options that it had."
         })
 final class UpCommand implements Callable<Integer> {
+    private static final long LARGE_BLOCK_BYTES = 10_000_000;
     private static final Duration POLL = Duration.ofMillis(250);
 
     /** Nodes raise alarms until they have found each other and elected a leader. */
@@ -136,7 +137,7 @@ final class UpCommand implements Callable<Integer> {
             FleetSettings shape = settings.fleet(dir);
             LocalFleet fleet = open.add(LocalFleet.open(
                     shape.withGateway(gatewayOptions(shape.gateways())),
-                    settings.hasDemoLedger() ? machine.demoJvmOptions() : List.of()));
+                    role -> jvmOptions(settings, role)));
             settings.save(dir);
             fleet.startAll();
 
@@ -252,6 +253,13 @@ final class UpCommand implements Callable<Integer> {
             }
             Thread.sleep(POLL);
         }
+    }
+
+    private List<String> jvmOptions(UpSettings settings, Role role) {
+        if (settings.hasDemoLedger()) {
+            return machine.demoJvmOptions();
+        }
+        return settings.blockBytes() >= LARGE_BLOCK_BYTES ? machine.jvmOptions(role, settings.replicas()) : List.of();
     }
 
     private String[] gatewayOptions(int count) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,13 @@ public final class LocalFleet implements AutoCloseable {
     private final List<LocalNode> nodes = new ArrayList<>();
     private boolean closed;
 
-    private LocalFleet(FleetSettings settings, List<String> jvmOptions, Credentials credentials, DataDirectory lock) {
+    private LocalFleet(FleetSettings settings, Function<Role, List<String>> jvmOptions, Credentials credentials, DataDirectory lock) {
         this.settings = settings;
         this.credentials = credentials;
         this.lock = lock;
         for (Role role : Role.values()) {
             for (int index = 0; index < settings.count(role); index++) {
-                nodes.add(describe(role, index, jvmOptions));
+                nodes.add(describe(role, index, jvmOptions.apply(role)));
             }
         }
     }
@@ -69,11 +70,11 @@ public final class LocalFleet implements AutoCloseable {
 
     /** Creates or resumes the fleet, and starts no node: for callers that start them in their own way. */
     public static LocalFleet open(FleetSettings settings) throws IOException {
-        return open(settings, List.of());
+        return open(settings, _ -> List.of());
     }
 
-    /** The same, with further options for every node's JVM. */
-    public static LocalFleet open(FleetSettings settings, List<String> jvmOptions) throws IOException {
+    /** The same, with further options for each role's JVMs. */
+    public static LocalFleet open(FleetSettings settings, Function<Role, List<String>> jvmOptions) throws IOException {
         Path credentialsFolder = FleetFile.credentials(settings.directory());
         DataDirectory lock = DataDirectory.open(settings.directory().resolve("logs"), "any", "fleet");
         boolean opened = false;

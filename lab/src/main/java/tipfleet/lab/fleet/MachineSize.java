@@ -1,6 +1,7 @@
 package tipfleet.lab.fleet;
 
 import java.util.List;
+import tipfleet.runtime.control.Role;
 
 /** How a fleet and its clients share the cores of one machine. journal/one-large-machine.md has the shapes that were tried. */
 public record MachineSize(int cores) {
@@ -17,6 +18,14 @@ public record MachineSize(int cores) {
 
     public int clientThreads() {
         return Math.max(1, cores * 3 / 8);
+    }
+
+    /** For full-size blocks. Replicas share half of the cores, and one whose part is large enough is set up as on a host of that size. */
+    public List<String> jvmOptions(Role role, int replicas) {
+        int part = cores / 2 / replicas;
+        return role == Role.REPLICA && part >= FEW_CORES
+                ? List.of("@" + Installation.etc("jvm/replica-many-cores.options"), "-XX:ActiveProcessorCount=" + part)
+                : List.of();
     }
 
     /** Every node is a JVM, whose start takes seconds of a core. */
