@@ -88,6 +88,8 @@ class OrdinaryHostsIT {
     @CsvSource({
         "replica,     JAVA_OPTS,         -XX:MaxRAM=4g,   1024",
         "replica,     JAVA_OPTS,         -XX:MaxRAM=1g,   410",
+        "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=3, 1024",
+        "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=4, 4096",
         "coordinator, JAVA_OPTS,         -XX:MaxRAM=512m, 256",
         "replica,     JAVA_OPTS,         -Xmx300m,        300",
         "replica,     JAVA_TOOL_OPTIONS, -Xmx2g,          2048"
