@@ -1,7 +1,6 @@
 package tipfleet.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -18,12 +17,8 @@ import tipfleet.storage.archive.ObjectStore;
 final class IndexCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            defaultValue = "fleet",
-            description = "The folder of a fleet that `tipfleet up` runs.")
-    private Path directory;
+    @Mixin
+    private FleetFolder fleet;
 
     @Mixin
     private ArchiveOptions archive;
@@ -34,7 +29,7 @@ final class IndexCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (ObjectStore store = archive.given()
-                .or(() -> ArchiveOptions.ofFleet(directory))
+                .or(fleet::localArchive)
                 .orElseThrow(() -> new SetupException("give --archive, or the --dir of a fleet"))
                 .open()) {
             if (store.stat(ArchiveKeys.MARKER, TIMEOUT).isEmpty()) {
