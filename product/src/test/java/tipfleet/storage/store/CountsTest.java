@@ -24,6 +24,7 @@ import tipfleet.protocol.ledger.Transfer;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.search.QueryReads;
+import tipfleet.testing.KnownIssue;
 
 /** The lengths of histories, while their blocks are sealed and merged. */
 class CountsTest {
@@ -161,6 +162,16 @@ class CountsTest {
         try (Snapshot snapshot = pinTip()) {
             assertThatCode(() -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED))
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aLoneReplicaWithOldFilesCountsWithoutWaitingAsSoonAsItHasRestarted() throws IOException {
+        restartWithLogs(true);
+
+        try (Snapshot snapshot = pinTip()) {
+            KnownIssue.shows(() -> assertThatCode(() -> snapshot.historyLength(PAYER, FeatureLevel.SUPPORTED))
+                    .doesNotThrowAnyException());
         }
     }
 
