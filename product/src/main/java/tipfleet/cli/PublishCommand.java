@@ -104,7 +104,7 @@ final class PublishCommand implements Callable<Integer> {
             switch (in.poll(pauseNanos)) {
                 case null -> {
                     if (in.takenUpTo().stream().anyMatch(end::isReached)) {
-                        publisher.finishBranch();
+                        publisher.finishOutgrownBranch();
                     }
                 }
                 case Input.Next(BlockJson.Exported next, long _, Instant came, long pipeNanos) -> {
@@ -116,7 +116,7 @@ final class PublishCommand implements Callable<Integer> {
                     boolean madeLater = times.endsFork(next.block().header(), publisher.holdsBlockBack(), came);
                     if (mayBeLive
                             && end.blockCame(publisher.hasOutgrownHead(), madeLater, pipeNanos, System.nanoTime())) {
-                        publisher.finishBranch();
+                        publisher.finishOutgrownBranch();
                     }
                     blocks++;
                     if (!mayBeLive && System.nanoTime() - shownNanos >= PROGRESS_INTERVAL.toNanos()) {

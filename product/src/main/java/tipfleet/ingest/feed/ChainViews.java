@@ -17,7 +17,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 
 /** What the chain means to a publisher. */
-final class ChainViews {
+public final class ChainViews {
     private ChainViews() {}
 
     static long finalHeight(Chain chain) {
@@ -42,10 +42,12 @@ final class ChainViews {
     }
 
     /**
+     * The answer to {@code GET /v1/ledger}.
+     *
      * @param tip the one that is served; the chain's may be only chosen
      * @param lost served blocks that have no copy left
      */
-    static LedgerView ledger(
+    public static LedgerView ledger(
             Chain chain, @Nullable Tip tip, List<Hash> lost, Predicate<BlockInfo> stored, @Nullable String turn) {
         Registered head = chain.head();
         Rewind rewind = chain.rewind();

@@ -11,6 +11,7 @@ import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 
@@ -18,7 +19,7 @@ import tipfleet.runtime.net.ApiException;
  * Tells which posts say that the ledger has left the head. It needs no disk, so the fleet can warn of a fork that it cannot store. Safe
  * for any thread.
  */
-final class ForkOffers {
+public final class ForkOffers {
     private final Registrar registrar;
     private final OldBlocks oldBlocks;
 
@@ -83,27 +84,21 @@ final class ForkOffers {
             throw PostRefusals.turnOver();
         }
         BlockInfo block = unread(new BlockHeader(report.height(), report.hash(), report.parent(), 0, 0));
-        boolean current = Boolean.TRUE.equals(report.current());
-        PostTerms terms = current ? PostTerms.inPlaceOf(report.head()) : PostTerms.HEAD.onlyAfter(report.head());
-        if ((namesLeftBranch(report, block, chain)
-                        || (leavesHead(List.of(block), terms, chain, true) && (current || isNew(block, chain))))
-                && !oldBlocks.isBelowFirstBlock(block, chain)) {
+        boolean counts = Boolean.TRUE.equals(report.current())
+                ? isRivalOfHead(block, report.head(), chain)
+                : leavesHead(List.of(block), PostTerms.HEAD.onlyAfter(report.head()), chain, true)
+                        && isNew(block, chain);
+        if (counts && !oldBlocks.isBelowFirstBlock(block, chain)) {
             registrar.forkWaits(ForkOffer.of(block, chain).reaching(newest == null ? null : unread(newest.header())));
         }
         call.respondJson(200, report);
     }
 
-    /**
-     * Whether it names a branch that settled while it was above the final height, as a rewind's old one does. A publisher's view lacks that, so
-     * it takes a block that can attach for a new one. And a block that has been the head is not merely ahead of it, however high it is.
-     */
-    private static boolean namesLeftBranch(ForkReport report, BlockInfo block, Chain chain) {
-        return chain.isHead(report.head())
-                && chain.forks(block)
-                && chain.find(block.hash()) == null
-                && (Boolean.TRUE.equals(report.current())
-                        ? block.height() > chain.headBranch().getLast().height()
-                        : report.newest() != null && chain.canAttach(block));
+    /** A publisher that says where the ledger stands is believed at any height: after a rewind, the chain lacks the old branch. */
+    public static boolean isRivalOfHead(BlockInfo block, Hash head, Chain chain) {
+        return !PostRules.namesAnotherHead(chain, PostTerms.inPlaceOf(head))
+                && !chain.isHead(block.hash())
+                && chain.forks(block);
     }
 
     private boolean isNew(BlockInfo block, Chain chain) throws InterruptedException {

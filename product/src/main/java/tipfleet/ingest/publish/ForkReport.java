@@ -29,13 +29,8 @@ public record ForkReport(
         }
     }
 
-    ForkReport inTurn(@Nullable String present) {
-        return new ForkReport(head, height, hash, parent, current, present, newest);
-    }
-
-    ForkReport reaching(BlockHeader last) {
-        return new ForkReport(
-                head, height, hash, parent, current, turn, new Newest(last.height(), last.hash(), last.parent()));
+    boolean isOfForkIn(@Nullable ForkReport other) {
+        return other != null && head.equals(other.head) && hash.equals(other.hash);
     }
 
     public boolean namesBlock() {

@@ -43,12 +43,6 @@ public record LedgerView(
         rewinding = Boolean.TRUE.equals(rewinding);
     }
 
-    /** Whether that block is among {@link #blocks}, and not on the head's branch. */
-    boolean hasLeft(BlockHeader block) {
-        return blocks.stream().anyMatch(known -> known.hash().equals(block.hash()))
-                && !branchOf(head).contains(block.hash());
-    }
-
     /** That block and its ancestors, as far as they are among {@code blocks}. */
     public Set<Hash> branchOf(@Nullable BlockHeader last) {
         Set<Hash> branch = new HashSet<>();

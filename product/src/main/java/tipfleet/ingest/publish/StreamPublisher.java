@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -39,8 +40,7 @@ import tipfleet.storage.blockjson.StateMarks;
  * back until it is known whether it is the last, unless the stream says. A branch that is too long to stage ends when it has become the head.
  * One that the stream leaves before it has outgrown the head stays staged.
  *
- * <p>A spent rival of a head that the stream has passed begins a branch too, which is a return if it ends on a spent block.
- * A block that is refused as too deep begins a {@link DeepStream}.
+ * <p>{@link StreamPosition} decides what a block that the fleet knows may do. A block that is refused as too deep begins a {@link DeepStream}.
  */
 public final class StreamPublisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StreamPublisher.class);
@@ -59,13 +59,8 @@ public final class StreamPublisher implements AutoCloseable {
     /** @param seen the ledger when it began */
     private record Branch(BranchPoster poster, LedgerView seen, Finality marks) {}
 
-    /**
-     * A block that is held back.
-     *
-     * @param own the marks to post it with
-     * @param spent whether the fleet had it as spent when its branch began
-     */
-    private record Held(BlockHeader header, Bytes json, Finality own, Branch branch, boolean spent) {}
+    /** @param own the marks to post it with */
+    private record Held(BlockHeader header, Bytes json, Finality own, Branch branch) {}
 
     private final FeedClient client;
     private final boolean stageOnly;
@@ -90,14 +85,14 @@ public final class StreamPublisher implements AutoCloseable {
     private @Nullable Hash lineEnd;
     private boolean mayPause;
 
-    /** Whether the stream has moved the head. Until then it may be a replay, which only reports a rival that the fleet knows. */
-    private boolean isLive;
+    /** The reporter's thread reads this and {@link #wantsHead}. Null before the first block. */
+    private volatile @Nullable StreamPosition position;
 
-    /** The head, if the fleet has left the stream's newest block for it and has not been asked to return. */
-    private @Nullable Hash leftFor;
+    /** Whether the stream's newest line of blocks is to be the head, and not only staged. */
+    private volatile boolean wantsHead;
 
-    /** The head against which the stream last stood on a block that the fleet has left. */
-    private @Nullable Hash disputed;
+    /** The newest block, if the fleet has left it and the end of the input would return there. */
+    private @Nullable Held returning;
 
     private boolean endsStaged;
     private BlockJson.@Nullable Exported newest;
@@ -110,7 +105,7 @@ public final class StreamPublisher implements AutoCloseable {
         this.receipts = receipts;
         reposter = new BackgroundLoop("reposter", new Reposter(client, kept)::round);
         forks = new ForkReporter(client);
-        forkReports = new BackgroundLoop("fork-reports", forks::round);
+        forkReports = new BackgroundLoop("fork-reports", () -> forks.round(wantsHead ? position : null));
     }
 
     /** Says that the input is a pipe, which may fall silent in the middle of a fork. */
@@ -132,25 +127,30 @@ public final class StreamPublisher implements AutoCloseable {
         }
         leaveBranchUnlessExtendedBy(ready.getFirst());
         newest = ready.getFirst();
-        forks.setWanted(asksForHead(newest, ready.listIterator(1)));
-        leftFor = null;
-        boolean isRepeat = passed.contains(newest.block().hash());
+        StreamPosition before = position;
+        wantsHead = asksForHead(newest, ready.listIterator(1));
         advance(newest);
-        if (mayPause && leftFor != null && !endsStaged && disputes(leftFor, isRepeat)) {
-            forks.standsOnLeft(newest.block().header(), leftFor);
-        } else if (!holdsBlockBack() && !endsStaged) {
-            forks.waitsFor(null);
-        } else if (mayPause) {
-            reportUnended(false);
+        if (mayPause && !endsStaged) {
+            position = position().resting();
+            // Later blocks of that branch are left to the reporter's rounds.
+            if (before == null
+                    || !before.rests()
+                    || !before.first().equals(position().first())) {
+                reportIfNew();
+            }
         }
     }
 
-    /** A stream that repeats a left block while another publisher moves the head is stuck, and says nothing of heads that it never saw. */
-    private boolean disputes(Hash head, boolean isRepeat) {
-        if (!isRepeat || passed.contains(head)) {
-            disputed = head;
+    private StreamPosition position() {
+        return Objects.requireNonNull(position);
+    }
+
+    /** Tells the fleet at once that the ledger is on the held branch, so that the old one is not served for ever if no more comes. */
+    private void reportIfNew() throws InterruptedException {
+        if (!endsStaged && position().kind() == StreamPosition.Kind.NEW) {
+            position = position().resting();
+            forks.reportNow(position());
         }
-        return head.equals(disputed);
     }
 
     /** A producer may send lines again, as after a reconnection. They say nothing new unless they have {@code head}. */
@@ -164,10 +164,10 @@ public final class StreamPublisher implements AutoCloseable {
     /** Another line shows nothing of where a branch ends, so it ends only one that has outgrown the head or that the stream has ended. */
     private void leaveBranchUnlessExtendedBy(BlockJson.Exported next) throws IOException, InterruptedException {
         if (held != null && !held.header().hash().equals(next.block().parent())) {
-            if (hasOutgrownHead() && !held.spent()) {
+            if (hasOutgrownHead()) {
                 finishBranch();
             } else {
-                reportUnended(true);
+                reportIfNew();
                 stageHeld(held);
             }
         }
@@ -175,7 +175,7 @@ public final class StreamPublisher implements AutoCloseable {
             if (deep.lead() > 0 || endsDeepBranch(deep, newest) || endsDeepBranch(deep, next)) {
                 finishBranch();
             } else {
-                reportUnended(true);
+                reportIfNew();
                 deep.stage();
             }
             deep = null;
@@ -190,8 +190,8 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** After a failure, tells the fleet of a fork that was left unfinished. The rest of the input may show that it was to be the head. */
     public void giveUp(Iterator<BlockJson.Exported> rest) throws InterruptedException {
-        if (newest != null && forks.hasBegun() && asksForHead(newest, rest)) {
-            forks.reportNow();
+        if (newest != null && position != null && asksForHead(newest, rest)) {
+            forks.reportNow(position());
         }
     }
 
@@ -215,26 +215,10 @@ public final class StreamPublisher implements AutoCloseable {
         if (deep != null && !endsStaged && deep.lead() > longestLead) {
             finishBranch();
         }
-        Held last = held;
-        if (last == null) {
-            return;
-        }
-        BlockHeader head = last.branch().seen().head();
-        // The next block of a replay leaves this rival again.
-        boolean ends = Boolean.TRUE.equals(next.head()) && (isLive || !last.spent());
-        if (last.header().equals(head)) {
-            // The stream is back from a branch that it reported. A bare repeat of the head does not outweigh new
-            // blocks, whoever posted them.
-            ends = Boolean.TRUE.equals(next.head())
-                    || (last.branch().seen().staged().isEmpty()
-                            && !forks.hasReportedNewRivalOf(last.header().hash()));
-        }
-        if (endsStaged) {
-            stageHeld(last);
-        } else if (ends || head == null || (head.hash().equals(last.header().parent()) && !last.spent())) {
+        if (held != null && endsStaged) {
+            stageHeld(held);
+        } else if (held != null && position().endsAtOnce(Boolean.TRUE.equals(next.head()))) {
             finishBranch();
-        } else if (last.spent() && !isLive && !last.header().equals(head)) {
-            leftFor = head.hash();
         }
     }
 
@@ -249,22 +233,6 @@ public final class StreamPublisher implements AutoCloseable {
     private void noteMarks(BlockJson.Exported next) {
         lineMarks = next.block().parent().equals(lineEnd) ? next.finality().inheriting(lineMarks) : next.finality();
         lineEnd = next.block().hash();
-    }
-
-    /**
-     * Tells the fleet that the ledger is on the held branch, so that the old one is not served for ever if no more comes. A branch that
-     * the fleet knows may be a late repeat, so it is reported only if the stream rests on it.
-     */
-    private void reportUnended(boolean isLeft) throws InterruptedException {
-        BlockHeader last = deep != null ? deep.newest() : held == null ? null : held.header();
-        if (last == null || endsStaged || (held != null && held.spent() && !isLive)) {
-            forks.standsOn(null);
-            return;
-        }
-        forks.standsOn(last);
-        if (held == null || !(held.spent() || held.branch().seen().staged().contains(last))) {
-            forks.reportNew(isLeft);
-        }
     }
 
     /** Publishes the first of these blocks, and more in the same request if they are small and only extend the head. Returns how many. */
@@ -333,7 +301,11 @@ public final class StreamPublisher implements AutoCloseable {
             receipts.accept(new Receipt(block.height(), block.hash(), Receipt.Status.ACCEPTED, null));
         }
         endsStaged = false;
-        isLive = true;
+        wantsHead = true;
+        returning = null;
+        StreamPosition end =
+                StreamPosition.begin(line.getLast().header(), ledger, true).ended();
+        position = mayPause ? end.resting() : end;
         return line.size();
     }
 
@@ -368,10 +340,12 @@ public final class StreamPublisher implements AutoCloseable {
     private void take(Block block, Finality own, long stateFrom) throws IOException, InterruptedException {
         byte[] json = toLastJson(block);
         Held parent = held;
+        returning = null;
         if (parent != null) {
             stageHeld(parent);
         }
         if (deep != null) {
+            position = position().extend(block.header(), List.of());
             pass(block.hash());
             kept.keep(block.header(), json);
             DeepStream branch = deep;
@@ -382,11 +356,8 @@ public final class StreamPublisher implements AutoCloseable {
             }
             return;
         } else if (parent != null) {
-            hold(block.header(), own, parent.branch());
-            if (parent.spent() && !parent.branch().seen().blocks().contains(block.header())) {
-                // This block is no replay, whatever those below it were.
-                forks.waitsFor(forkBegunBy(block.header(), parent.branch().seen()));
-            }
+            position = position().extend(block.header(), parent.branch().seen().staged());
+            held = holding(block.header(), own, parent.branch());
             // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
             if (parent.branch().poster().hasMovedHead()) {
                 finishBranch();
@@ -394,50 +365,45 @@ public final class StreamPublisher implements AutoCloseable {
             return;
         }
 
-        forks.waitsFor(null);
         pass(block.parent());
         if (!unserved.isEmpty() && !unserved.getLast().equals(block.parent())) {
             unserved.clear();
         }
         LedgerView ledger = ledgerAfterRewind();
         kept.noteServed(ledger);
-        forks.waitsFor(forkBegunBy(block.header(), ledger));
+        begin(block.header(), ledger);
         Finality marks = new Finality(null, null, stateFrom);
-        boolean isBack = block.header().equals(ledger.head())
-                && (isLive ? forks.hasReportedRivalOf(block.hash()) : forks.hasReportedNewRivalOf(block.hash()));
-        if (stageOnly || !(isBack || canBecomeHead(block.header(), ledger))) {
+        if (stageOnly || !canBecomeHead(block.header(), ledger)) {
             PostTerms terms = stageOnly ? PostTerms.STAGED : replacing(ledger);
             Receipt receipt = stageUnlessDeep(block.header(), own, terms.with(marks), ledger);
             if (receipt == null) {
                 beginDeep(block, own, ledger, marks);
                 return;
             }
-            if (receipt.status() == Receipt.Status.ABANDONED) {
-                addBounded(unserved, block.hash(), Chain.MAX_DEAD_BLOCKS);
-            }
-            BlockHeader head = ledger.head();
-            if (head != null && (receipt.status() == Receipt.Status.ABANDONED || ledger.hasLeft(block.header()))) {
-                leftFor = head.hash();
-            }
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
+                position = position().judged(receipt.status());
+                if (position().isLeft()) {
+                    addBounded(unserved, block.hash(), Chain.MAX_DEAD_BLOCKS);
+                }
+                if (!endsStaged && position().returnsAtEnd()) {
+                    returning = holding(block.header(), own, branchOn(ledger, marks));
+                }
                 receipts.accept(receipt);
                 return;
             }
             ledger = client.ledger();
+            position = position().against(ledger.head());
         }
-        hold(
-                block.header(),
-                own,
-                new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks));
+        held = holding(block.header(), own, branchOn(ledger, marks));
     }
 
-    /** The feed knows whether a block that the view lacks is only an old one. */
-    private @Nullable ForkReport forkBegunBy(BlockHeader block, LedgerView ledger) {
+    private void begin(BlockHeader block, LedgerView ledger) {
         BlockHeader head = ledger.head();
-        boolean returns = isLive && isReturn(block, ledger);
-        return head == null || head.hash().equals(block.parent()) || head.equals(block)
-                ? null
-                : new ForkReport(head.hash(), block.height(), block.hash(), block.parent(), returns, null, null);
+        position = StreamPosition.begin(block, ledger, head != null && passed.contains(head.hash()));
+    }
+
+    private Branch branchOn(LedgerView ledger, Finality marks) {
+        return new Branch(new BranchPoster(client, replacing(ledger).with(marks)), ledger, marks);
     }
 
     /** Null if only a rewind can reach the block. A fleet that gives no order cannot rewind, and must hear of the fork. */
@@ -481,9 +447,8 @@ public final class StreamPublisher implements AutoCloseable {
         return client.ledger();
     }
 
-    private void hold(BlockHeader block, Finality own, Branch branch) {
-        held = new Held(
-                block, Bytes.wrap(lastJson), own, branch, branch.seen().blocks().contains(block));
+    private Held holding(BlockHeader block, Finality own, Branch branch) {
+        return new Held(block, Bytes.wrap(lastJson), own, branch);
     }
 
     private void stageHeld(Held block) throws IOException, InterruptedException {
@@ -531,35 +496,35 @@ public final class StreamPublisher implements AutoCloseable {
 
     /** Whether a block is held back whose branch is higher than the head that it replaces, and is not perhaps a replay. */
     public boolean hasOutgrownHead() {
-        BlockHeader replaced = held == null ? null : held.branch().seen().head();
-        return deep != null
-                ? deep.lead() > 0
-                : held != null
-                        && (isLive || !held.spent())
-                        && replaced != null
-                        && held.header().height() > replaced.height();
+        return deep != null ? deep.lead() > 0 : held != null && position().hasOutgrownHead();
     }
 
-    /** Posts the block that is held back, if there is one, as the last of its branch. */
+    /** The input has paused. */
+    public void finishOutgrownBranch() throws IOException, InterruptedException {
+        if (hasOutgrownHead()) {
+            finishBranch();
+        }
+    }
+
+    /** Posts the block that is held back as the last of its branch. With none, the input has ended, and a return to its last block is posted. */
     public void finishBranch() throws IOException, InterruptedException {
         boolean staysStaged = endsStaged && held == null;
-        forks.ends();
-        if (held != null) {
-            finishHeld(held);
+        Held last = held != null ? held : returning;
+        if (last != null) {
+            finishHeld(last, held == null);
         }
         if (deep != null && staysStaged) {
             deep.stage();
         } else if (deep != null) {
             DeepStream branch = deep;
             deep = null;
-            isLive = true;
             try {
                 branch.finish();
+                position = position().ended();
             } catch (RefusedException e) {
                 goOnAfterRival(branch, e);
             }
         }
-        forks.waitsFor(null);
     }
 
     /** Another publisher of this ledger may have carried the fleet to a block of the deep branch. Any other refusal is thrown. */
@@ -570,6 +535,7 @@ public final class StreamPublisher implements AutoCloseable {
             throw refusal;
         }
         deep = null;
+        position = position().ended();
         List<Hash> rest = branch.above(head.hash());
         Finality marks = branch.marks();
         for (Hash hash : rest) {
@@ -585,14 +551,14 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
-    private void finishHeld(Held last) throws IOException, InterruptedException {
+    private void finishHeld(Held last, boolean isReturn) throws IOException, InterruptedException {
         LedgerView seen = last.branch().seen();
         try {
             receipts.accept(
-                    last.spent() && seen.head() != null
+                    isReturn && seen.head() != null
                             ? post(last, PostTerms.returning(seen.head().hash(), seen.headOrder()))
                             : last.branch().poster().finish(placement -> post(last, placement)));
-            isLive = true;
+            position = position().ended();
         } catch (RefusedException e) {
             if (!canRewind(last, e)) {
                 throw e;
@@ -600,6 +566,7 @@ public final class StreamPublisher implements AutoCloseable {
             goOnAsDeep(last);
         }
         held = null;
+        returning = null;
     }
 
     /** Waits until the last block that was published, or a newer one, is the tip. */
@@ -673,19 +640,12 @@ public final class StreamPublisher implements AutoCloseable {
                 json, new PostQuery(placement.with(own.inheriting(placement.finality())), false));
     }
 
-    /** Whether the stream has passed the head, and that block is spent and not on the head's branch. */
-    private boolean isReturn(BlockHeader block, LedgerView ledger) {
-        BlockHeader head = ledger.head();
-        return head != null && passed.contains(head.hash()) && ledger.hasLeft(block);
-    }
-
     /** Whether it is no mere repeat, and hangs from a block that is not settled or from the newest final one. */
-    private boolean canBecomeHead(BlockHeader block, LedgerView ledger) {
+    private static boolean canBecomeHead(BlockHeader block, LedgerView ledger) {
         boolean spent = ledger.blocks().stream().anyMatch(known -> known.hash().equals(block.hash()));
         boolean attached = Stream.concat(ledger.blocks().stream(), ledger.staged().stream())
                 .anyMatch(known ->
                         known.hash().equals(block.parent()) || known.parent().equals(block.parent()));
-        return ledger.head() == null
-                || ((!spent || isReturn(block, ledger)) && attached && block.height() > ledger.finalHeight());
+        return ledger.head() == null || (!spent && attached && block.height() > ledger.finalHeight());
     }
 }
