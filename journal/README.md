@@ -17,6 +17,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
+| [Replays and returns](replays-and-returns.md) | A pipe's known blocks move nothing and withdraw nothing. One that is off the head's branch is reported. |
 | [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
 | [Rewinds](rewinds.md) | A deep fork takes a frozen chain, a new generation, and hidden tips. An operator only permits it. |
 | [The roster's tree](roster-tree.md) | In a large fleet the leader tells one replica in each zone, and replicas pass the roster on. |

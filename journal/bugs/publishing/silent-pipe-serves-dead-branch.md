@@ -34,6 +34,8 @@ So both mechanisms went, with their clock. **A pipe that has not moved the head 
 A reader then found two older ways round that rule, which are closed: a pause ended a left branch that was higher than the head, and a report of a staged rival was withdrawn.
 Just after a rewind to a shorter branch, the refusal may name the old branch's first block and not its newest.
 
-**Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead`, `aPipeThatRestsInAReturnReportsItUntilItIsBackOnTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
-`aPipeThatIsStuckOnALeftBlockNeverTakesTheFleetBack`, `aReportOfABlockFarAboveTheHeadCountsOnlyAsAReturn`,
+That rule still had five faults, and was [replaced by one that a model checks](../../replays-and-returns.md).
+
+**Tests.** `FeedNodeTest.aPipeThatRestsInAForkReportsItsNewestBlockAndLeavesTheHead` and `aStreamThatLeavesANewForkUnendedReportsIt`,
+`aReportOfABlockFarAboveTheHeadCountsOnlyAsAReturn`,
 and `CoordinatorTest.aReportedBranchThatNobodyEndsIsRefusedFromLevelThreeUntilTheLedgerIsFound`. `PostRulesModel` lets a publisher report a fork and rest, and the rules hold in its 1,501,394 states.
