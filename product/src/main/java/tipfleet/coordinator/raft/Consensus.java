@@ -298,6 +298,9 @@ final class Consensus implements Transport, StateMachine {
 
     private void appliedUpTo(long index) {
         applied = log.at(index);
+        if (records != null) {
+            records.applied(index);
+        }
         if (awaited != null && !awaited.isAfter(applied)) {
             awaited = null;
             machine.caughtUp(generation.number());
@@ -307,14 +310,18 @@ final class Consensus implements Transport, StateMachine {
     private void lead() {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, log, listener::failed);
-        records = new StateRecorder(
+        StateRecorder recorder = new StateRecorder(
                 member,
                 generation,
                 inheritedCheck,
                 this::committed,
                 number -> listener.recordWritten(term, number),
                 successor);
-        syncs = new SyncCounter(group, number -> listener.syncedEverywhere(term, number));
+        records = recorder;
+        syncs = new SyncCounter(group, number -> {
+            recorder.syncedEverywhere(number);
+            listener.syncedEverywhere(term, number);
+        });
         listener.elected(term);
     }
 

@@ -131,6 +131,11 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     }
 
     @Override
+    public Head head() {
+        return null;
+    }
+
+    @Override
     public void caughtUp(int in) {
         caughtUp = true;
     }
