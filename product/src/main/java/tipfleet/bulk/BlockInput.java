@@ -1,13 +1,9 @@
 package tipfleet.bulk;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import tipfleet.ingest.publish.CanonicalBlocks;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.storage.blockfile.BinaryBlock;
-import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.StateMarks;
 
 /** Consecutive blocks. One thread splits them apart, so that many can parse them. */
@@ -18,13 +14,7 @@ public interface BlockInput extends AutoCloseable {
      * @param number its line, or its place among binary blocks, from 1
      * @param marks those of a binary block, which cannot carry them
      */
-    record Raw(long number, Bytes bytes, boolean binary, StateMarks marks) {
-        BlockJson.Exported parse() throws IOException {
-            return binary
-                    ? new BlockJson.Exported(CanonicalBlocks.of(BinaryBlock.parse(bytes.array())), marks, null)
-                    : BlockJson.readExported(new ByteArrayInputStream(bytes.array()));
-        }
-    }
+    record Raw(long number, Bytes bytes, boolean binary, StateMarks marks) {}
 
     /** Where blocks come from, which says what they may have of a starting state. */
     enum Source {

@@ -47,9 +47,9 @@ public final class ComputedBlocks {
         past = new ComputedPast(settings);
         derived = new Derived(settings);
         Block sample = past.block(past.topHeight()).toBlock();
-        var encoder = new Format2Encoder(sample.header(), 0);
+        var encoder = new Format2Encoder(sample.header(), Bytes.EMPTY, 0);
         sample.transactions().forEach(encoder::add);
-        var _ = encoder.finish(sample);
+        var _ = encoder.finish();
         positions = encoder.positions;
         transactionBytes = Fields.size(sample.transactions().getFirst());
         zerosDigest = ChunkDigests.of(ByteBuffer.allocate((int) fileBytes())).root();

@@ -18,8 +18,7 @@ public final class Nonces {
         return new BigInteger(Long.toUnsignedString(nonce));
     }
 
-    public static boolean needLevelTwo(Block block) {
-        return block.accounts().stream().anyMatch(account -> account.nonce() < 0)
-                || block.transactions().stream().anyMatch(transaction -> transaction.nonce() < 0);
+    public static boolean needsLevelTwo(long nonce) {
+        return nonce < 0;
     }
 }

@@ -40,7 +40,7 @@ public final class BinaryBlock {
     /** Checks untrusted bytes as {@link BinaryBlockReader} does. */
     public static Block parse(byte[] bytes) {
         try {
-            return new BinaryBlockReader(new ByteArrayInputStream(bytes)).read((_, transaction) -> transaction);
+            return new BinaryBlockReader(new ByteArrayInputStream(bytes)).readWhole();
         } catch (IOException e) {
             throw new IllegalStateException("an array cannot fail to be read", e);
         }

@@ -7,7 +7,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -57,40 +57,46 @@ public final class BinaryBlockReader {
         return header;
     }
 
-    /**
-     * Reads the stream to its end.
-     *
-     * @param arrived gets each transaction with its index as soon as it is read, and gives the one to keep
-     */
-    public Block read(BiFunction<Integer, Transaction, Transaction> arrived) throws IOException {
-        List<Transaction> transactions =
-                items("transactions", header.transactionCount(), Fields::getTransaction, arrived);
-        List<Account> accounts =
-                items("accounts", accountCount, in -> Fields.getState(in, Address.read(in)), (_, account) -> account);
+    public Bytes ethereum() {
+        return ethereum;
+    }
+
+    /** Reads the stream to its end, and gives each item as soon as it is read. */
+    public void read(Consumer<Transaction> transactions, Consumer<Account> accounts) throws IOException {
+        items("transactions", header.transactionCount(), Fields::getTransaction, transactions);
+        items("accounts", accountCount, in -> Fields.getState(in, Address.read(in)), accounts);
         long extra = buffer.remaining() + stream.transferTo(OutputStream.nullOutputStream());
         if (extra > 0) {
             throw new InvalidBlockException("accounts", extra + " bytes follow the last one");
         }
+    }
+
+    /** The lists grow as items arrive, so a false count costs no memory. */
+    public Block readWhole() throws IOException {
+        List<Transaction> transactions = new ArrayList<>();
+        List<Account> accounts = new ArrayList<>();
+        read(transactions::add, accounts::add);
         return new Block(
                 header.height(), header.hash(), header.parent(), header.time(), transactions, accounts, ethereum);
     }
 
-    /** The list grows as items arrive, so a false count costs no memory. */
-    private <T> List<T> items(String list, int count, Function<ByteBuffer, T> reader, BiFunction<Integer, T, T> arrived)
+    private <T> void items(String list, int count, Function<ByteBuffer, T> reader, Consumer<T> arrived)
             throws IOException {
         if (count < 0) {
             throw new InvalidBlockException(list, "the count must not be negative");
         }
-        List<T> items = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            arrived.accept(item(list, index, reader));
+        }
+    }
+
+    private <T> T item(String list, int index, Function<ByteBuffer, T> reader) throws IOException {
         try {
-            while (items.size() < count) {
-                items.add(arrived.apply(items.size(), next(reader)));
-            }
-            return items;
+            return next(reader);
         } catch (BufferUnderflowException e) {
-            throw new InvalidBlockException("%s[%d]".formatted(list, items.size()), "the body ends early");
+            throw new InvalidBlockException("%s[%d]".formatted(list, index), "the body ends early");
         } catch (InvalidBlockException e) {
-            throw e.within("%s[%d]".formatted(list, items.size()));
+            throw e.within("%s[%d]".formatted(list, index));
         }
     }
 

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.ethereum.JsonSpan;
 import tipfleet.storage.ethereum.Topics;
 import tipfleet.storage.ethereum.TransactionMember;
@@ -84,9 +82,8 @@ public final class BlockMember {
     }
 
     /** The member in format 2. Only a block with logs or a {@code logsBloom} gets a filter. */
-    public static Bytes store(Block block) {
-        Bytes published = block.ethereum();
-        Set<Long> keys = published.isEmpty() ? Set.of() : keys(block);
+    public static Bytes store(Bytes published, List<Bytes> ofTransactions) {
+        Set<Long> keys = published.isEmpty() ? Set.of() : keys(ofTransactions);
         if (keys.isEmpty()
                 && JsonSpan.of(published.array(), 0)
                         .member("header")
@@ -187,13 +184,11 @@ public final class BlockMember {
         return Bytes.wrap(Arrays.copyOfRange(json.array(), json.offset(), json.offset() + json.length()));
     }
 
-    private static Set<Long> keys(Block block) {
+    private static Set<Long> keys(List<Bytes> all) {
         Set<Long> keys = new HashSet<>();
-        List<Transaction> all = block.transactions();
         for (int i = 0; i < SLICES; i++) {
             int slice = i;
-            for (Transaction transaction :
-                    all.subList(firstIndex(slice, all.size()), firstIndex(slice + 1, all.size()))) {
+            for (Bytes transaction : all.subList(firstIndex(slice, all.size()), firstIndex(slice + 1, all.size()))) {
                 forEachKey(transaction, key -> {
                     keys.add(key);
                     keys.add(inSlice(key, slice));
@@ -203,10 +198,8 @@ public final class BlockMember {
         return keys;
     }
 
-    private static void forEachKey(Transaction transaction, LongConsumer action) {
-        for (JsonSpan.Entries log =
-                        TransactionMember.logsOf(transaction.ethereum()).elements();
-                log.next(); ) {
+    private static void forEachKey(Bytes transaction, LongConsumer action) {
+        for (JsonSpan.Entries log = TransactionMember.logsOf(transaction).elements(); log.next(); ) {
             action.accept(ANY_LOG);
             keyIfText(ADDRESS, log.value().member("address"), action);
             JsonSpan.Entries topic = log.value().member("topics").elements();

@@ -1,10 +1,10 @@
 package tipfleet.storage.blockfile;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.IntFunction;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
@@ -16,43 +16,53 @@ public final class BlockRules {
     /** Several times what fits an Ethereum block. As JSON, so many take about as much as the largest {@code data}. */
     static final int MOST_TRANSFERS = 100_000;
 
-    private BlockRules() {}
+    private final KeyList hashes;
+    private final KeyList addresses;
+
+    /** Begins to check a block as it arrives. Every method throws {@link InvalidBlockException} for a field that breaks a rule. */
+    BlockRules(BlockHeader header, Bytes ethereum) {
+        if (header.height() < 0 || header.height() == Long.MAX_VALUE) {
+            throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
+        }
+        if (header.time() < 0) {
+            throw new InvalidBlockException("time", "must not be negative");
+        }
+        if (header.hash().equals(header.parent())) {
+            throw new InvalidBlockException("parent", "must differ from the block's own hash");
+        }
+        checkSize(ethereum, "ethereum");
+        hashes = KeyList.ofHashes(header.transactionCount());
+        addresses = KeyList.ofAddresses(header.transactionCount());
+    }
 
     /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
     public static void check(Block block) {
-        if (block.height() < 0 || block.height() == Long.MAX_VALUE) {
-            throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
-        }
-        if (block.time() < 0) {
-            throw new InvalidBlockException("time", "must not be negative");
-        }
-        if (block.hash().equals(block.parent())) {
-            throw new InvalidBlockException("parent", "must differ from the block's own hash");
-        }
-        checkSize(block.ethereum(), "ethereum");
-        for (int i = 0; i < block.transactions().size(); i++) {
-            try {
-                checkSize(block.transactions().get(i).data(), "data");
-                checkSize(block.transactions().get(i).ethereum(), "ethereum");
-                if (block.transactions().get(i).transfers().size() > MOST_TRANSFERS) {
-                    throw new InvalidBlockException("transfers", "must not be more than " + MOST_TRANSFERS);
-                }
-            } catch (InvalidBlockException e) {
-                throw e.within("transactions[" + i + "]");
+        BlockRules rules = new BlockRules(block.header(), block.ethereum());
+        block.transactions().forEach(rules::add);
+        block.accounts().forEach(rules::add);
+        rules.finish();
+    }
+
+    void add(Transaction transaction) {
+        try {
+            checkSize(transaction.data(), "data");
+            checkSize(transaction.ethereum(), "ethereum");
+            if (transaction.transfers().size() > MOST_TRANSFERS) {
+                throw new InvalidBlockException("transfers", "must not be more than " + MOST_TRANSFERS);
             }
+        } catch (InvalidBlockException e) {
+            throw e.within("transactions[" + hashes.size() + "]");
         }
-        List<Transaction> transactions = block.transactions();
-        List<Account> accounts = block.accounts();
-        checkDistinct(
-                "transactions",
-                "hash",
-                KeyOrder.ofHashes(transactions, Transaction::hash),
-                i -> transactions.get(i).hash());
-        checkDistinct(
-                "accounts",
-                "address",
-                KeyOrder.ofAddresses(accounts, Account::address),
-                i -> accounts.get(i).address());
+        hashes.add(transaction.hash());
+    }
+
+    void add(Account account) {
+        addresses.add(account.address());
+    }
+
+    void finish() {
+        checkDistinct("transactions", "hash", new KeyOrder(hashes), hashes::hash);
+        checkDistinct("accounts", "address", new KeyOrder(addresses), addresses::address);
     }
 
     private static void checkSize(Bytes member, String field) {

@@ -19,8 +19,10 @@ public final class EncodedBlock {
     private final BlockInfo info;
     private final ByteBuffer bytes;
     private final ChunkDigests chunks;
+    private final boolean needsLevelTwo;
 
-    EncodedBlock(BlockHeader header, ByteBuffer bytes, ChunkDigests chunks) {
+    EncodedBlock(BlockHeader header, ByteBuffer bytes, ChunkDigests chunks, boolean needsLevelTwo) {
+        this.needsLevelTwo = needsLevelTwo;
         this.bytes = bytes;
         this.chunks = chunks;
         info = new BlockInfo(header, bytes.remaining(), chunks.root());
@@ -33,8 +35,11 @@ public final class EncodedBlock {
 
     /** The same, in the format of that {@link FeatureLevel}. */
     public static EncodedBlock of(Block block, int level) {
-        return new BlockEncoder(block.header(), BinaryBlock.size(block), level, BlockEncoder.Listener.NONE)
-                .finish(block);
+        try {
+            return BlockEncoder.encode(BlockParts.of(block), level, BlockEncoder.Listener.NONE, Runnable::run);
+        } catch (IOException e) {
+            throw new IllegalStateException("a block in memory cannot fail to be read", e);
+        }
     }
 
     /** The file that was registered as {@code known}, in whichever format it has, if this one's block has the same content. */
@@ -63,11 +68,16 @@ public final class EncodedBlock {
     /** The file that release 0.4.0 made of a block that keeps the {@link BlockRules}. */
     public static EncodedBlock inFormat1(Block block) {
         ByteBuffer bytes = Format1Encoder.encode(block);
-        return new EncodedBlock(block.header(), bytes, ChunkDigests.of(bytes));
+        return new EncodedBlock(block.header(), bytes, ChunkDigests.of(bytes), false);
     }
 
     public BlockInfo info() {
         return info;
+    }
+
+    /** Whether a new block has a nonce that only a fleet at {@link FeatureLevel#TWO} takes. */
+    public boolean needsLevelTwo() {
+        return needsLevelTwo;
     }
 
     /** A fresh read-only view of the file. */

@@ -1,7 +1,6 @@
 package tipfleet.storage.blockfile;
 
 import java.nio.ByteBuffer;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
@@ -35,18 +34,14 @@ abstract sealed class Encoder permits Format1Encoder, Format2Encoder {
     abstract int writeTransaction(int index, Transaction transaction);
 
     /** The payload of the {@code ethereum} frame. */
-    abstract Bytes storedMember(Block block);
+    abstract Bytes storedMember();
 
     /** Writes all that follows the {@code ethereum} frame, which is at that position. */
-    abstract Layout writeIndexes(Block block, int ethereum);
+    abstract Layout writeIndexes(int ethereum);
 
     /** What comes before this is written last. */
     final int transactionsStart() {
         return Layout.FRAME_BYTES + PositionList.size(positions.length);
-    }
-
-    final int added() {
-        return added;
     }
 
     /** Writes the next transaction, and returns the position of its fields. */
@@ -56,12 +51,12 @@ abstract sealed class Encoder permits Format1Encoder, Format2Encoder {
     }
 
     /** Completes the file of a block whose transactions have all been added. */
-    final ByteBuffer finish(Block block) {
+    final ByteBuffer finish() {
         positions[added] = frames.position();
-        Bytes member = storedMember(block);
+        Bytes member = storedMember();
         reserve(FrameReader.OVERHEAD + member.length());
         frames.begin().put(member.array());
-        Layout layout = writeIndexes(block, frames.end());
+        Layout layout = writeIndexes(frames.end());
 
         out.flip();
         layout.write(frames.begin());

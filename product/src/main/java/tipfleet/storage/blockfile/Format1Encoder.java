@@ -22,8 +22,11 @@ import tipfleet.protocol.ledger.Transaction;
 final class Format1Encoder extends Encoder {
     private static final int LONGEST_RUN = 32;
 
+    private final Block block;
+
     private Format1Encoder(Block block) {
         super(block.header(), 0);
+        this.block = block;
         reserve(sizeBound(block) + FrameReader.OVERHEAD + block.ethereum().length());
     }
 
@@ -31,7 +34,7 @@ final class Format1Encoder extends Encoder {
         Block block = withoutTransfers(published);
         Format1Encoder encoder = new Format1Encoder(block);
         block.transactions().forEach(encoder::add);
-        return encoder.finish(block);
+        return encoder.finish();
     }
 
     @Override
@@ -44,12 +47,12 @@ final class Format1Encoder extends Encoder {
     }
 
     @Override
-    Bytes storedMember(Block block) {
+    Bytes storedMember() {
         return block.ethereum();
     }
 
     @Override
-    Layout writeIndexes(Block block, int ethereum) {
+    Layout writeIndexes(int ethereum) {
         int[] accounts =
                 KeyOrder.ofAddresses(block.accounts(), Account::address).indexes();
         frames.begin();
@@ -60,12 +63,12 @@ final class Format1Encoder extends Encoder {
                 block.header(),
                 ethereum,
                 accountOrder,
-                writeAccountTable(block, accounts),
+                writeAccountTable(accounts),
                 writeHistoryTable(block.transactions()),
                 writeTransactionTable(block.transactions()));
     }
 
-    private int writeAccountTable(Block block, int[] accounts) {
+    private int writeAccountTable(int[] accounts) {
         TableWriter table = new TableWriter(frames, out, Address.BYTES, accounts.length);
         for (int index : accounts) {
             Account account = block.accounts().get(index);
@@ -78,7 +81,11 @@ final class Format1Encoder extends Encoder {
     }
 
     private int writeHistoryTable(List<Transaction> transactions) {
-        Mentions mentions = new Mentions(List.of(), transactions, positions);
+        Mentions.Builder parties = new Mentions.Builder(transactions.size());
+        for (int index = 0; index < transactions.size(); index++) {
+            parties.addParties(transactions.get(index), positions[index]);
+        }
+        Mentions mentions = parties.build();
         TableWriter table = new TableWriter(frames, out, Format1Index.HISTORY_KEY_BYTES, mentions.groups());
         for (int group = 0; group < mentions.groups(); group++) {
             Address address = mentions.address(group);

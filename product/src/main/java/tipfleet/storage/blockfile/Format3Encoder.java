@@ -1,16 +1,16 @@
 package tipfleet.storage.blockfile;
 
-import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
 
 /** Writes format 3, which is format 2 with {@link BlockEvents} at the end. This is the only place where a new block's logs are parsed. */
 final class Format3Encoder extends Format2Encoder {
-    private @Nullable BlockEventsWriter events;
+    private final BlockEventsWriter events;
 
-    Format3Encoder(BlockHeader header, long expectedBytes) {
-        super(header, expectedBytes);
+    Format3Encoder(BlockHeader header, Bytes member, long expectedBytes) {
+        super(header, member, expectedBytes);
+        events = new BlockEventsWriter(header, !member.isEmpty());
     }
 
     @Override
@@ -19,25 +19,20 @@ final class Format3Encoder extends Format2Encoder {
     }
 
     @Override
-    Bytes storedMember(Block block) {
-        return BlockMember.store(block.ethereum(), events(block).logs());
+    void noteEvents(int index, Transaction transaction) {
+        events.add(index, transaction);
     }
 
     @Override
-    Layout writeIndexes(Block block, int ethereum) {
-        Layout layout = super.writeIndexes(block, ethereum);
-        reserve(events(block).complete());
-        events(block).write(frames, out);
-        return layout;
+    Bytes storedMember() {
+        return BlockMember.store(member, events.logs());
     }
 
-    private BlockEventsWriter events(Block block) {
-        if (events == null) {
-            events = new BlockEventsWriter(header, !block.ethereum().isEmpty());
-            for (int index = 0; index < header.transactionCount(); index++) {
-                events.add(index, block.transactions().get(index));
-            }
-        }
-        return events;
+    @Override
+    Layout writeIndexes(int ethereum) {
+        Layout layout = super.writeIndexes(ethereum);
+        reserve(events.complete());
+        events.write(frames, out);
+        return layout;
     }
 }

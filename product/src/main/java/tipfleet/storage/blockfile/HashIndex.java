@@ -3,9 +3,7 @@ package tipfleet.storage.blockfile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.Transaction;
 
 /**
  * Finds a block's transactions by hash, from memory. It holds no hashes, since the transactions do: a hash picks a
@@ -40,16 +38,15 @@ final class HashIndex implements KeyIndex {
     }
 
     /** Writes it as one frame, and returns that frame's position. */
-    static int write(FrameWriter frames, List<Transaction> transactions, int[] positions) {
-        int count = transactions.size();
+    static int write(FrameWriter frames, long[] fingerprints, int[] positions) {
+        int count = fingerprints.length;
         int buckets = count / MEAN_BUCKET + 1;
         BloomFilter filter = BloomFilter.forKeys(count);
         long[] salted = new long[count];
         int[] next = new int[buckets + 1];
         for (int i = 0; i < count; i++) {
-            long fingerprint = Key.fingerprint(transactions.get(i).hash());
-            filter.add(fingerprint);
-            salted[i] = salted(frames.salt(), fingerprint);
+            filter.add(fingerprints[i]);
+            salted[i] = salted(frames.salt(), fingerprints[i]);
             next[bucket(salted[i], buckets) + 1]++;
         }
         ByteBuffer out = frames.begin();

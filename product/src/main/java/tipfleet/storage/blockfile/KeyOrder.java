@@ -7,64 +7,41 @@ import java.util.function.Function;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 
-/**
- * Sorts hashes or addresses. Comparing the objects misses the cache at every step, so it copies their words to one array, sorts numbers made
- * of each key's first bits and its index, and compares whole keys only where those bits are equal.
- */
+/** Sorts hashes or addresses. It sorts numbers made of each key's first bits and its index, and compares whole keys only where those bits are equal. */
 final class KeyOrder {
     private static final long INDEX_MASK = 0xFFFF_FFFFL;
-    private static final int ADDRESS_WORDS = 3;
-    private static final int HASH_WORDS = 4;
+    private static final int DIGIT_BITS = 11;
 
-    private final long[] words;
-    private final int width;
+    private final KeyList keys;
     private final int[] indexes;
     private final BitSet repeats = new BitSet();
 
-    private KeyOrder(long[] words, int width) {
-        this.words = words;
-        this.width = width;
-        long[] packed = new long[words.length / width];
+    KeyOrder(KeyList keys) {
+        this.keys = keys;
+        long[] packed = new long[keys.size()];
         for (int i = 0; i < packed.length; i++) {
-            // Flipping the sign bit makes the signed order the unsigned one.
-            packed[i] = ((words[i * width] ^ Long.MIN_VALUE) & ~INDEX_MASK) | i;
+            packed[i] = (keys.firstWord(i) & ~INDEX_MASK) | i;
         }
-        Arrays.sort(packed);
-        indexes = new int[packed.length];
-        for (int from = 0, to = 0; from < packed.length; from = to) {
-            while (to < packed.length && (packed[to] ^ packed[from]) >>> Integer.SIZE == 0) {
-                indexes[to] = (int) packed[to];
-                to++;
-            }
-            if (to - from > 1) {
-                untie(from, to);
-            }
+        long[] spare = new long[packed.length];
+        sortByDigit(packed, Integer.SIZE, spare);
+        sortByDigit(spare, Integer.SIZE + DIGIT_BITS, packed);
+        sortByDigit(packed, Integer.SIZE + 2 * DIGIT_BITS, spare);
+        indexes = new int[spare.length];
+        for (int from = 0; from < spare.length; ) {
+            from = takeTied(spare, from);
         }
     }
 
     static <T> KeyOrder ofAddresses(List<T> items, Function<T, Address> key) {
-        long[] words = new long[ADDRESS_WORDS * items.size()];
-        int at = 0;
-        for (T item : items) {
-            Address address = key.apply(item);
-            words[at++] = address.w0();
-            words[at++] = address.w1();
-            words[at++] = Integer.toUnsignedLong(address.w2());
-        }
-        return new KeyOrder(words, ADDRESS_WORDS);
+        KeyList keys = KeyList.ofAddresses(items.size());
+        items.forEach(item -> keys.add(key.apply(item)));
+        return new KeyOrder(keys);
     }
 
     static <T> KeyOrder ofHashes(List<T> items, Function<T, Hash> key) {
-        long[] words = new long[HASH_WORDS * items.size()];
-        int at = 0;
-        for (T item : items) {
-            Hash hash = key.apply(item);
-            words[at++] = hash.w0();
-            words[at++] = hash.w1();
-            words[at++] = hash.w2();
-            words[at++] = hash.w3();
-        }
-        return new KeyOrder(words, HASH_WORDS);
+        KeyList keys = KeyList.ofHashes(items.size());
+        items.forEach(item -> keys.add(key.apply(item)));
+        return new KeyOrder(keys);
     }
 
     /** The keys' indexes, in rising key order. Equal keys keep their order. A place in this array is a <i>rank</i>. */
@@ -77,15 +54,38 @@ final class KeyOrder {
         return repeats;
     }
 
-    Address address(int rank) {
-        int at = indexes[rank] * width;
-        return new Address(words[at], words[at + 1], (int) words[at + 2]);
+    /** One stable pass of a radix sort. */
+    private static void sortByDigit(long[] from, int shift, long[] into) {
+        int mask = (1 << DIGIT_BITS) - 1;
+        int[] next = new int[mask + 2];
+        for (long number : from) {
+            next[((int) (number >>> shift) & mask) + 1]++;
+        }
+        for (int digit = 0; digit < mask; digit++) {
+            next[digit + 1] += next[digit];
+        }
+        for (long number : from) {
+            into[next[(int) (number >>> shift) & mask]++] = number;
+        }
+    }
+
+    /** Ranks the keys that begin as the one at that rank does, and returns the next rank. */
+    private int takeTied(long[] sorted, int from) {
+        int to = from;
+        while (to < sorted.length && (sorted[to] ^ sorted[from]) >>> Integer.SIZE == 0) {
+            indexes[to] = (int) sorted[to];
+            to++;
+        }
+        if (to - from > 1) {
+            untie(from, to);
+        }
+        return to;
     }
 
     /** Nearly every tie is one busy account, named many times. */
     private void untie(int from, int to) {
         int equal = from + 1;
-        while (equal < to && compare(indexes[from], indexes[equal]) == 0) {
+        while (equal < to && keys.compare(indexes[from], indexes[equal]) == 0) {
             equal++;
         }
         if (equal == to) {
@@ -93,19 +93,10 @@ final class KeyOrder {
             return;
         }
         Integer[] tied = Arrays.stream(indexes, from, to).boxed().toArray(Integer[]::new);
-        Arrays.sort(tied, this::compare);
+        Arrays.sort(tied, keys::compare);
         for (int i = 0; i < tied.length; i++) {
             indexes[from + i] = tied[i];
-            repeats.set(from + i, i > 0 && compare(tied[i - 1], tied[i]) == 0);
+            repeats.set(from + i, i > 0 && keys.compare(tied[i - 1], tied[i]) == 0);
         }
-    }
-
-    private int compare(int one, int other) {
-        for (int word = 0; word < width; word++) {
-            if (words[one * width + word] != words[other * width + word]) {
-                return Long.compareUnsigned(words[one * width + word], words[other * width + word]);
-            }
-        }
-        return 0;
     }
 }

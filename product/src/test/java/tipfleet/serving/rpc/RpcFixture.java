@@ -97,7 +97,8 @@ public final class RpcFixture {
                 transactions,
                 accounts,
                 ethereum);
-        chain.add(block.apply(BlockMember.store(block.apply(bytes(member)))));
+        chain.add(block.apply(BlockMember.store(
+                bytes(member), transactions.stream().map(Transaction::ethereum).toList())));
         return this;
     }
 

@@ -71,10 +71,11 @@ class BlockFileTest {
                 PARENT, new Address(0, 0, 1), null, Amount.ZERO, Amount.ZERO, 0, true, Bytes.EMPTY, logs);
         Bytes published = Bytes.wrap("{}".getBytes(UTF_8));
         Block block = new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, List.of(logged), List.of(), published);
-        BlockMember member = new BlockMember(BlockMember.store(block));
+        BlockMember member = new BlockMember(BlockMember.store(published, List.of(logs)));
 
         assertThat(roundTrip(block, folder.resolve("logs"))).isEqualTo(block);
-        assertThat(BlockMember.store(block)).hasToString("0x01000000101502002312501908044900101d400c427b7d");
+        assertThat(BlockMember.store(published, List.of(logs)))
+                .hasToString("0x01000000101502002312501908044900101d400c427b7d");
         int lastSlice = 1 << (BlockMember.SLICES - 1);
         assertThat(member.slicesWith(BlockMember.key(BlockMember.ADDRESS, "0xab")))
                 .isEqualTo(lastSlice);
