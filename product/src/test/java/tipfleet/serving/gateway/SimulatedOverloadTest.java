@@ -56,7 +56,10 @@ class SimulatedOverloadTest {
         List<Request> requests = fleet.run(3, 100);
         fleet.run(5, 0);
 
-        assertThat(requests.stream().mapToLong(request -> request.refusalMillis).max().orElseThrow())
+        assertThat(requests.stream()
+                        .mapToLong(request -> request.refusalMillis)
+                        .max()
+                        .orElseThrow())
                 .isBetween(1000L, 2000L);
     }
 
