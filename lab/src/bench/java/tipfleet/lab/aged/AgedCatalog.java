@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.PastPoints;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.LogHash;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
@@ -47,7 +48,7 @@ final class AgedCatalog {
         this.policy = policy;
         this.parts = parts;
         this.blocks = blocks;
-        planner = new MergePlanner(policy, true, true, true, parts::hashFormat);
+        planner = new MergePlanner(policy, true, true, FeatureLevel.SUPPORTED, parts::hashFormat);
     }
 
     /** The past must be whole segments. Of the merges that its last one makes due, only those up to that level are done. */

@@ -15,6 +15,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.ArchiveAwayException;
@@ -141,8 +142,8 @@ public final class BulkBuilder {
     /** Merges that are due and need nothing of each other, so that all can run at once. Once the catalog is {@code complete}, none are left when it gives none. */
     public List<SizedRun> merges(Catalog catalog, MergePlanner.Sampler sampler, boolean complete) {
         Set<SortedRun> built = catalog.runs().stream().map(SizedRun::run).collect(Collectors.toSet());
-        MergePlanner planner =
-                new MergePlanner(policy, true, true, true, run -> built.contains(run) ? sampler.hashFormat(run) : null);
+        MergePlanner planner = new MergePlanner(
+                policy, true, true, FeatureLevel.ONE, run -> built.contains(run) ? sampler.hashFormat(run) : null);
         List<SizedRun> merges = new ArrayList<>();
         List<SizedRun> more = planner.merges(catalog).stream()
                 .flatMap(due -> due.run().kind().isBase()

@@ -131,8 +131,9 @@ public final class RunMerger {
 
     /** A restore can take the level back, and a replica may hear of its rise late. */
     private MergePlanner planner(Catalog catalog, Duties duties) {
-        boolean folding = standing.chain().level() >= FeatureLevel.ONE || !catalog.hasOnlyFilteredRuns();
-        return new MergePlanner(policy, duties.isShared(), standing.namesContent(), folding, sampler);
+        int level = Math.max(
+                standing.chain().level(), catalog.hasOnlyFilteredRuns() ? FeatureLevel.BASE : FeatureLevel.ONE);
+        return new MergePlanner(policy, duties.isShared(), standing.namesContent(), level, sampler);
     }
 
     private void plan(Catalog catalog, MergePlanner planner) {

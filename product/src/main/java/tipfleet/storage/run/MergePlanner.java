@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 import tipfleet.storage.index.MergeRule;
@@ -19,9 +20,9 @@ import tipfleet.storage.index.MergeRule;
  *
  * @param shared whether the fleet shares out its history
  * @param byContent as for {@link RunPolicy#cut}
- * @param folding whether there may be bases and their formats, which release 0.6.0 cannot read
+ * @param featureLevel replicas of one level must plan the same runs. From {@link FeatureLevel#ONE} there are bases and their formats
  */
-public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, boolean folding, Sampler sampler) {
+public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, int featureLevel, Sampler sampler) {
     public static final int PERIOD_LEVEL = RunPolicy.HIGHEST_LEVEL - 1;
     public static final int BASE_LEVEL = RunPolicy.HIGHEST_LEVEL + 1;
 
@@ -30,6 +31,15 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
 
     /** Pointers take about this share of a run that keeps transactions whole. */
     private static final int WHOLE_BYTES_PER_POINTER_BYTE = 8;
+
+    /**
+     * A search of a base of lists takes a second read until its gateway has the part's directory, and each fold renames every part. With 300
+     * searches a second, a gateway has nine in ten of so many after two minutes.
+     */
+    private static final int WARM_SOON_PART_BITS = 14;
+
+    /** The directories of more parts of the usual size outgrow a gateway's cache. They are then read again and again, so they must stay short. */
+    private static final int CACHED_PART_BITS = 16;
 
     /** Looks into sealed runs, since a catalog does not say how many keys they have. */
     @FunctionalInterface
@@ -56,13 +66,13 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
                 .sorted(Comparator.comparing(Index::isHashed))
                 .toList()) {
             Index base = kind.base();
-            if (folding && base != null) {
+            if (folds() && base != null) {
                 plan(base, foldInputs(catalog, kind, base), BASE_LEVEL).ifPresent(merges::add);
             }
         }
         for (Index kind : policy.indexes().known()) {
             List<SizedRun> ready = mergeable(catalog, kind, PERIOD_LEVEL).stream()
-                    .filter(each -> !folding || catalog.isFolded(each.run()))
+                    .filter(each -> !folds() || catalog.isFolded(each.run()))
                     .toList();
             plan(kind, inputs(ready, kind, PERIOD_LEVEL), RunPolicy.HIGHEST_LEVEL)
                     .ifPresent(merges::add);
@@ -97,6 +107,10 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
         return merge.level() <= PERIOD_LEVEL && waiting * 2 >= 3L * inputCount(kind);
     }
 
+    private boolean folds() {
+        return featureLevel >= FeatureLevel.ONE;
+    }
+
     /** Whether an earlier release left it in a format that a merge of it alone would change. */
     private boolean isOutdated(SizedRun sealed) {
         return sealed.level() == RunPolicy.HIGHEST_LEVEL
@@ -105,7 +119,7 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
 
     /** Runs of block records keep their format, since nothing could make them again. */
     private int version(Index kind, int level) {
-        if (!folding || level < HASHED_LEVEL || kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.REDUCED) {
+        if (!folds() || level < HASHED_LEVEL || kind.equals(Indexes.BLOCKS) || kind.mergeRule() == MergeRule.REDUCED) {
             return RunFormat.FILTERED;
         }
         return kind.isHashed() ? RunFormat.HASHED : level <= PERIOD_LEVEL ? RunFormat.FILTERED : RunFormat.UNFILTERED;
@@ -130,6 +144,9 @@ public record MergePlanner(RunPolicy policy, boolean shared, boolean byContent, 
             bytes /= WHOLE_BYTES_PER_POINTER_BYTE;
         }
         int bits = policy.partBits(kind, bytes, shared);
+        if (featureLevel >= FeatureLevel.THREE && kind.isBase() && !kind.isHashed() && bits <= CACHED_PART_BITS) {
+            bits = Math.min(bits, WARM_SOON_PART_BITS);
+        }
         format = version == RunFormat.UNFILTERED ? RunFormat.unfiltered(bytes >> bits) : format;
         long mark = byContent
                 ? RunPolicy.mark(inputs.stream().mapToLong(each -> each.run().mark()))

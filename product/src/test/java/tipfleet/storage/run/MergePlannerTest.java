@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.storage.index.Index;
 import tipfleet.storage.index.Indexes;
 
 class MergePlannerTest {
-    private static final MergePlanner PLANNER = new MergePlanner(RunPolicy.DEFAULT, true, true, true, _ -> null);
+    private static final MergePlanner PLANNER =
+            new MergePlanner(RunPolicy.DEFAULT, true, true, FeatureLevel.SUPPORTED, _ -> null);
     private static final Index BASE = Indexes.HISTORY.base();
     private static final int PERIOD = MergePlanner.PERIOD_LEVEL;
 
@@ -54,6 +58,20 @@ class MergePlannerTest {
         assertThat(PLANNER.merges(catalog()))
                 .map(fold -> fold.run().kind())
                 .containsExactly(BASE, Indexes.TRANSACTIONS.base());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,740,16", "3,740,14", "3,100,13", "3,2000,17"})
+    void fromLevelThreeABaseWhoseDirectoriesAGatewayCanKeepHasFewerParts(
+            int featureLevel, long gigabytes, int partBits) {
+        var period = new SizedRun(new SortedRun(Indexes.HISTORY, 0, 9, 1, 0), PERIOD, gigabytes * 1_000_000_000);
+        var planner = new MergePlanner(RunPolicy.DEFAULT, true, true, featureLevel, _ -> null);
+
+        SizedRun base =
+                planner.plan(BASE, List.of(period), MergePlanner.BASE_LEVEL).orElseThrow();
+
+        assertThat(base.run().partBits()).isEqualTo(partBits);
+        assertThat(base.run().format()).isEqualTo(RunFormat.unfiltered(base.partBytes()));
     }
 
     private void add(int count, int level) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -61,7 +62,7 @@ class RunPolicyTest {
     }
 
     private List<SizedRun> merges() {
-        return new MergePlanner(POLICY, true, true, false, _ -> null).merges(catalog);
+        return new MergePlanner(POLICY, true, true, FeatureLevel.BASE, _ -> null).merges(catalog);
     }
 
     private Segment nextSegment() {

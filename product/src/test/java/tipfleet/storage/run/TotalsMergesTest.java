@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -14,7 +15,8 @@ import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.index.Indexes;
 
 class TotalsMergesTest {
-    private static final MergePlanner PLANNER = new MergePlanner(RunPolicy.DEFAULT, true, true, true, _ -> null);
+    private static final MergePlanner PLANNER =
+            new MergePlanner(RunPolicy.DEFAULT, true, true, FeatureLevel.SUPPORTED, _ -> null);
 
     private final RandomBlocks blocks = new RandomBlocks(1, 2, 2);
     private final Set<SortedRun> everMerged = new HashSet<>();
