@@ -108,6 +108,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [A request beside nginx](beside-nginx.md) | Our own read, parser and write, and another collector, took a fifth to a third off a gateway's cost. The kernel alone nearly fills the target. |
 | [Suspended queries](suspended-queries.md) | A query notes what it lacks, stops, and runs again on its loop. That halved a call's context switches, and took every read of the archive off the replica. |
 | [Rounds and windows](rounds-and-windows.md) | Half of a history's rounds asked owners in vain. A full replica's windows held three times their work, since it did not count the time of packets. |
+| [Reads in a row](reads-in-a-row.md) | An old transaction's third wait is for its header, and stays. Fewer parts warm a gateway sooner, and a longer median keeps a starved one from blaming the store. |
 | [Cold reads](cold-reads.md) | The loop reads only the page cache. Handing each query that would wait to a thread is **replaced** by [suspending it](suspended-queries.md). |
 | [The cost of old history](cost-of-old-history.md) | Filters in memory and a signer of our own took a tenth to a third off a call. Training must run what production runs. |
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |

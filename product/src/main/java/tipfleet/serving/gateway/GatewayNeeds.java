@@ -38,7 +38,7 @@ import tipfleet.storage.search.Supply;
  * read the archive, so the hub only passes bytes on. Any thread may use it.
  */
 final class GatewayNeeds {
-    /** The directories of a base of 50 million accounts take 1.2 GB. */
+    /** The directories of a base of 50 million accounts take 1.5 GB. */
     private static final long LARGEST_CACHE_BYTES = 2L << 30;
 
     private final NeedMeeter meeter;
