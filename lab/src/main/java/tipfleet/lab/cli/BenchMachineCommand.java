@@ -54,13 +54,13 @@ final class BenchMachineCommand implements Callable<Integer> {
     @Option(
             names = "--gateway-threads",
             paramLabel = "N",
-            description = "For each gateway. By default they share three cores in eight.")
+            description = "For each gateway. By default they share nearly half of the cores.")
     private @Nullable Integer gatewayThreads;
 
     @Option(
             names = "--client-threads",
             paramLabel = "N",
-            description = "By default, one for each of three cores in eight.")
+            description = "By default, nearly half as many as the cores.")
     private @Nullable Integer clientThreads;
 
     @Option(

@@ -11,13 +11,13 @@ public record MachineSize(int cores) {
         return new MachineSize(Runtime.getRuntime().availableProcessors());
     }
 
-    /** For each gateway. Together they get three cores in eight, which is their part of a request's cost. */
+    /** For each gateway. A request costs gateways and clients about the same, and replicas a third of that. */
     public int gatewayThreads(int gateways) {
-        return Math.max(1, cores * 3 / 8 / Math.max(1, gateways));
+        return Math.max(1, clientThreads() / Math.max(1, gateways));
     }
 
     public int clientThreads() {
-        return Math.max(1, cores * 3 / 8);
+        return Math.max(1, cores / 2 - 2);
     }
 
     /** For full-size blocks. Replicas share half of the cores, and one whose part is large enough is set up as on a host of that size. */

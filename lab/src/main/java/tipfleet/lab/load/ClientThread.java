@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.balance.Balancer;
@@ -24,6 +25,14 @@ final class ClientThread {
     /** After this many sends in a row the loop reads, so that a thread which has fallen behind still sees answers. */
     private static final int MAX_SENDS_AT_ONCE = 64;
 
+    /**
+     * A thread with a higher rate sleeps to the end of each round, and no answer wakes it. That saves about a twelfth of its time.
+     * The delay, in sending and in reading, counts in the waits.
+     */
+    private static final double ROUNDS_ABOVE_RATE = 20_000;
+
+    private static final long ROUND_MICROS = 250;
+
     private final EventLoop loop;
     private final FollowedLedger ledger;
     private final RunTimes times;
@@ -35,7 +44,9 @@ final class ClientThread {
     private final Requests requests;
     private final List<ReadChain> chains = new ArrayList<>();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final boolean worksInRounds;
     private long sweepDueMicros;
+    private long roundBeganMicros;
 
     ClientThread(
             EventLoop loop,
@@ -49,6 +60,7 @@ final class ClientThread {
         this.ledger = ledger;
         this.times = times;
         Workload workload = settings.workload();
+        worksInRounds = workload.rate() / settings.threads() > ROUNDS_ABOVE_RATE;
         schedule = new ArrivalSchedule(
                 workload, 1.0 / settings.threads(), times.firstMicros(), times.startMicros(), random.split());
         queries = new QueryMaker(workload, ledger.model(), random.split());
@@ -88,6 +100,13 @@ final class ClientThread {
             }
             if (!finished.isDone()) {
                 long next = Math.min(sweepDueMicros, nextDueMicros());
+                if (worksInRounds) {
+                    if (next > now) {
+                        LockSupport.parkNanos(1000 * (roundBeganMicros + ROUND_MICROS - now));
+                    }
+                    roundBeganMicros = RecordClock.nowMicros();
+                    next = roundBeganMicros;
+                }
                 loop.schedule(this::wake, next - RecordClock.nowMicros(), TimeUnit.MICROSECONDS);
             }
         } catch (RuntimeException | Error e) {
