@@ -57,10 +57,7 @@ final class BenchMachineCommand implements Callable<Integer> {
             description = "For each gateway. By default they share nearly half of the cores.")
     private @Nullable Integer gatewayThreads;
 
-    @Option(
-            names = "--client-threads",
-            paramLabel = "N",
-            description = "By default, nearly half as many as the cores.")
+    @Option(names = "--client-threads", paramLabel = "N", description = "By default, nearly half as many as the cores.")
     private @Nullable Integer clientThreads;
 
     @Option(

@@ -136,8 +136,7 @@ final class UpCommand implements Callable<Integer> {
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
             FleetSettings shape = settings.fleet(dir);
             LocalFleet fleet = open.add(LocalFleet.open(
-                    shape.withGateway(gatewayOptions(shape.gateways())),
-                    role -> jvmOptions(settings, role)));
+                    shape.withGateway(gatewayOptions(shape.gateways())), role -> jvmOptions(settings, role)));
             settings.save(dir);
             fleet.startAll();
 

@@ -36,7 +36,11 @@ public final class LocalFleet implements AutoCloseable {
     private final List<LocalNode> nodes = new ArrayList<>();
     private boolean closed;
 
-    private LocalFleet(FleetSettings settings, Function<Role, List<String>> jvmOptions, Credentials credentials, DataDirectory lock) {
+    private LocalFleet(
+            FleetSettings settings,
+            Function<Role, List<String>> jvmOptions,
+            Credentials credentials,
+            DataDirectory lock) {
         this.settings = settings;
         this.credentials = credentials;
         this.lock = lock;
