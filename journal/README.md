@@ -106,6 +106,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Serving on one core](one-core-serving.md) | Direct JSON, a cache of pages and a tamed compiler took a request from 54 to 28 µs. |
 | [A request on one core](a-request-on-one-core.md) | Prefetching a batch's look-ups took a quarter off them. The kernel is half of a direct request, and huge answers still delay small ones. |
 | [A request beside nginx](beside-nginx.md) | Our own read, parser and write, and another collector, took a fifth to a third off a gateway's cost. The kernel alone nearly fills the target. |
+| [A replica's look-ups](a-replicas-look-ups.md) | Copies of hot pages and one table of filters took up to a quarter off a call. With a parallel collector and the JVM's own traps, a call on eight cores costs half. |
 | [Suspended queries](suspended-queries.md) | A query notes what it lacks, stops, and runs again on its loop. That halved a call's context switches, and took every read of the archive off the replica. |
 | [Rounds and windows](rounds-and-windows.md) | Half of a history's rounds asked owners in vain. A full replica's windows held three times their work, since it did not count the time of packets. |
 | [Reads in a row](reads-in-a-row.md) | An old transaction's third wait is for its header, and stays. Fewer parts warm a gateway sooner, and a longer median keeps a starved one from blaming the store. |

@@ -80,7 +80,7 @@ public final class FilterTable {
     private @Nullable Rows transactions;
     private @Nullable Rows accounts;
 
-    /** Copies a block's filters, in about 2 ms. Null if the table is full, the block is small, or it is of format 1, which has a third filter. */
+    /** Copies a block's filters. Null if the table is full, the block is small, or it is of format 1, which has a third filter. */
     public synchronized @Nullable Column add(BlockIndex index) {
         int number = Long.numberOfTrailingZeros(~taken.get());
         if (number == COLUMNS

@@ -72,7 +72,7 @@ public final class QueryReads {
         return run(query);
     }
 
-    /** The same with further bindings. Nesting their scopes would cost a cheap query 3% more. */
+    /** The same with further bindings. One scope is cheaper than several nested ones. */
     public <T> T suspending(ScopedValue.Carrier scope, ScopedValue.CallableOp<T, RuntimeException> query) {
         beginRun();
         return scope.where(CURRENT, this).call(query);
