@@ -18,7 +18,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
 | [Replays and returns](replays-and-returns.md) | A pipe's known blocks move nothing and withdraw nothing. One that is off the head's branch is reported. |
-| [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
+| [The fast ledger](fast-ledger.md) | A record took three round trips, a slow one is repeated, and publishers do not wait for each block. |
+| [A record in one round trip](a-record-in-one-round-trip.md) | The leader reads the archive while a block spreads, and lists the claims beside its write. The relay's pace still keeps tip lag above 0.7 s. |
 | [Rewinds](rewinds.md) | A deep fork takes a frozen chain, a new generation, and hidden tips. An operator only permits it. |
 | [The roster's tree](roster-tree.md) | In a large fleet the leader tells one replica in each zone, and replicas pass the roster on. |
 | [Quick and merged polls](merged-polls.md) | A poll leaves at once, and many fronts poll through a few replicas. |
@@ -55,6 +56,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
 | [Cheaper blocks](cheaper-blocks.md) | Chunks travel in bursts, for a fifth fewer packets. Letting parity vouch for abandoned blocks could lose one, and was undone. It has what sealing costs an owner, and designs for cutting runs once. |
 | [The early scan](early-scan.md) | Owners scan each block as it settles, since cutting once would double the archive's traffic. Fresh parity spares most read-backs. It has the profiles of a post and of `import`, which miss their goals. |
+| [Encoding without keeping objects](encoding-without-objects.md) | A block is encoded in two thirds of the time, with the same bytes. A post and `import` still miss their goals. |
 
 ## Storage
 
