@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.lab.model.PlainLedger;
 import tipfleet.protocol.ledger.Block;
@@ -28,6 +29,8 @@ final class FakeReplica implements AutoCloseable {
         REFUSING,
         /** Refuses every transaction as old history, and answers the rest. */
         LACKING_HISTORY,
+        /** Answers every transaction after a second, and the rest at once. */
+        SLOW_HISTORY,
         /** Takes connections and requests, and never responds, like a paused process. */
         SILENT,
         /** Passes its health check, and closes the connection on any query. */
@@ -89,6 +92,9 @@ final class FakeReplica implements AutoCloseable {
             channel.writeAndFlush(response(now == Mood.UNREADY ? 503 : 200, "{}"));
         } else if (now == Mood.HANGING_UP) {
             channel.close();
+        } else if (now == Mood.SLOW_HISTORY && path.startsWith("/v1/transactions")) {
+            FullHttpResponse answer = answer(path, false);
+            channel.eventLoop().schedule(() -> channel.writeAndFlush(answer), 1, TimeUnit.SECONDS);
         } else {
             channel.writeAndFlush(answer(path, now == Mood.LYING));
         }

@@ -141,6 +141,21 @@ class LoadRunTest {
     }
 
     @Test
+    void repeatsOfSlowRequestsLeaveTheBudgetsReserveToRefusedOnes() throws Exception {
+        var patience = new ClientDeadlines(Duration.ofMillis(800), PATIENT.attempt(), PATIENT.request(), false);
+        var workload = Workload.standard(RATE, Duration.ofSeconds(4), Duration.ZERO);
+
+        LoadReport report = run(new LoadSettings(urls, workload, 1, 1, patience, null, null), () -> {
+            first.mood = Mood.SLOW_HISTORY;
+            second.mood = Mood.SLOW_HISTORY;
+        });
+
+        assertThat(report.whole().count(Count.SLOW)).isGreaterThan(300);
+        assertThat(report.whole().count(Count.RETRIES)).isLessThan(200);
+        assertThat(report.whole().count(Count.FAILED)).isZero();
+    }
+
+    @Test
     void refusalsOfOldHistoryTakeNoReplicaOutOfTheRotation() throws Exception {
         // Slowness takes a replica out too, and the rotation starts empty. Neither is what this measures.
         var neverHedging = new ClientDeadlines(Duration.ofSeconds(3), Duration.ofSeconds(3), Duration.ofSeconds(3));
