@@ -1805,7 +1805,7 @@ components:
         featureLevel: {type: [integer, 'null'], description: It rises when every node has a release that supports the next.}
         zones: {type: array, items: {type: object, required: [name, replicas, serving, coordinators, feeds, busyPercent, slow]}}
         gateways:
-          description: Each gateway's own word on its last ten seconds. Those of release 0.8.0, and those whose --urls name only a part of the fleet, are not listed.
+          description: Each gateway's own word on its last ten seconds. Those of release 0.8.0 are not listed.
           type: array
           items:
             type: object

@@ -131,6 +131,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [One hub](one-hub.md) | One thread has a gateway's links, and load keeps calls in their cell. A simulation runs the real routing; real machines found five faults that it missed. |
 | [A gateway's packets](gateway-packets.md) | Fewer bare acknowledgements, smaller cells, slots at the gateway, and a client with a budget for retries. Two packets for each request remain. |
 | [Several hubs](several-hubs.md) | A gateway starts a hub for each 25,000 requests/s, and its compiler makes lambdas quickly again. Its cost, its median wait and the price of quotas hardly moved. |
+| [A starved gateway](a-starved-gateway.md) | It times its own queues, and stands aside if the others keep up. Shedding early lost answers, since a refusal costs most of what an answer does. |
 | [Gateway overload](gateway-overload.md) | A gateway measures how far each replica is behind, and sends extra attempts only to those that keep up. Its limits are **replaced** by [windows](admission.md). |
 | [Admission](admission.md) | Replicas set windows by their measured speed, and one queue decides by client, cost and deadline. |
 | [Idle connections at the limit](idle-connections.md) | A new connection replaces the one that has been idle longest, and the server stays ready. |

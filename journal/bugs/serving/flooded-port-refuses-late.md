@@ -4,7 +4,7 @@ Found by a model that tested overload. A replica with a quarter of a core got 4,
 
 **Cause.** A request waits unread while the loop goes round all other connections. Each was parsed, proved and queued before it was refused. Clients that gave up connected again, which costs more still.
 
-**Fix.** `SocketBacklog`: once requests have been over half a second old for a second, a REST query is refused before its target is parsed.
+**Fix.** `SocketBacklog`: once requests have been over half a second old for a second, a REST query is refused before its target is parsed. [Laps](../../a-starved-gateway.md) have since replaced it, and shed JSON-RPC too.
 
 | | Refusals a second | Attempts with no reply in 3 s | Times benched |
 | --- | --- | --- | --- |
