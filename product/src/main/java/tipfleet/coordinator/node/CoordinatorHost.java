@@ -147,6 +147,9 @@ final class CoordinatorHost implements Replication.Listener {
     public void committed(Command command, Outcome outcome) {
         post(now -> {
             coordinator.committed(command, now);
+            if (leadingTerm == null) {
+                planner.followRoster();
+            }
             if (command instanceof Command.BeginTerm) {
                 // Before any feed has heard of the term, so that a new fleet's first post follows the rise in the log.
                 reportLevel(now);

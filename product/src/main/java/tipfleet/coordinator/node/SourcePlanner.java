@@ -4,6 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.roster.RosterEntry;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import tipfleet.coordinator.raft.TaskThread;
@@ -30,6 +35,7 @@ final class SourcePlanner {
     private final Executor planning;
     private final LongSupplier links;
     private final SpreadTrees trees = new SpreadTrees();
+    private long rosterVersion;
     private boolean stale;
     private boolean busy;
 
@@ -46,6 +52,23 @@ final class SourcePlanner {
             busy = true;
             thread.schedule(this::planIfStale, gatherNanos());
         }
+    }
+
+    /** Call it after each command while this node does not lead. */
+    void followRoster() {
+        if (coordinator.roster().version() != rosterVersion) {
+            rosterVersion = coordinator.roster().version();
+            Set<String> live = replicas(state -> state != ReplicaState.GONE);
+            Set<String> serving = replicas(state -> state == ReplicaState.SERVING);
+            planning.execute(Lifecycle.orCrash(() -> trees.observe(live, serving)));
+        }
+    }
+
+    private Set<String> replicas(Predicate<ReplicaState> wanted) {
+        return coordinator.roster().entries().stream()
+                .filter(entry -> wanted.test(entry.state()))
+                .map(RosterEntry::id)
+                .collect(Collectors.toSet());
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
 
@@ -14,13 +15,20 @@ import tipfleet.protocol.chain.Sources;
  */
 public final class SpreadTrees {
     private final Map<String, ZoneTrees> trees = new HashMap<>();
+    private final Benchings benchings = new Benchings();
+
+    /** Stands in for {@link #plan} on a node that does not lead, so that it knows the slow replicas once it does. */
+    public void observe(Set<String> live, Set<String> serving) {
+        benchings.observe(live, serving);
+    }
 
     /** Like {@link Topology#plan}, with each replica's parents added. */
     public Map<String, Sources> plan(Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving) {
+        observe(replicas.stream().map(Peer::id).collect(Collectors.toSet()), serving);
         Map<String, Sources> plan = Topology.plan(feeds, replicas, serving);
         Map<String, List<Peer>> zones = Topology.byZone(replicas);
         trees.keySet().retainAll(zones.keySet());
-        zones.forEach((zone, peers) -> trees.computeIfAbsent(zone, _ -> new ZoneTrees())
+        zones.forEach((zone, peers) -> trees.computeIfAbsent(zone, _ -> new ZoneTrees(benchings))
                 .plan(feeds, peers, serving)
                 .forEach((replica, parents) -> plan.computeIfPresent(replica, (_, mesh) -> mesh.withParents(parents))));
         return plan;

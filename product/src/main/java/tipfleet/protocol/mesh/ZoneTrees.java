@@ -34,27 +34,27 @@ import tipfleet.protocol.chain.Sources;
 final class ZoneTrees {
     private static final int FAN_OUT = Sources.STRIPES;
 
-    /** With a tenth as leaves in every tree, fewer than half of the others have a fifth child. */
-    private static final int MAX_SPARED_PERCENT = 10;
+    /** One host in ten may be slow, and some zones have more than their share. With so many as leaves in every tree, the others have five children at most. */
+    private static final int MAX_SPARED_PERCENT = 15;
 
     /** A forwarder with this many children sends half as much again as it receives. With more, it would be late and be benched. */
     private static final int MOST_CHILDREN = 6;
 
-    /** How often each live replica has stopped serving. */
-    private final Map<String, Integer> benchings = new TreeMap<>();
-
-    private Set<String> servingBefore = Set.of();
+    private final Benchings benchings;
     private boolean allForward;
     private final List<String> slots = new ArrayList<>();
     private final List<Map<String, String>> parentsByStripe = Stream.<Map<String, String>>generate(HashMap::new)
             .limit(Sources.STRIPES)
             .toList();
 
+    ZoneTrees(Benchings benchings) {
+        this.benchings = benchings;
+    }
+
     /** Returns each replica's parents, by its id. */
     Map<String, List<Sources.Parent>> plan(Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving) {
         Map<String, Peer> live = new TreeMap<>();
         replicas.forEach(replica -> live.put(replica.id(), replica));
-        countBenchings(live.keySet(), serving);
         fillSlots(forwarders(live.keySet(), serving));
         IntStream.range(0, slots.isEmpty() ? 0 : Sources.STRIPES).forEach(stripe -> grow(stripe, live.keySet()));
 
@@ -77,36 +77,13 @@ final class ZoneTrees {
 
     /** Once all forward, they go on until nearly all serve, so that the trees stand still while a zone returns. */
     private List<String> forwarders(Set<String> live, Set<String> serving) {
-        int few = live.size() * MAX_SPARED_PERCENT / 100;
-        Set<String> spared = slowest(few);
+        Set<String> spared = benchings.slowest(live, live.size() * MAX_SPARED_PERCENT / 100);
         List<String> able =
                 live.stream().filter(replica -> !spared.contains(replica)).toList();
         List<String> fit = able.stream().filter(serving::contains).toList();
         boolean tooFew = fit.isEmpty() || (live.size() - 1) * Sources.STRIPES > fit.size() * MOST_CHILDREN;
-        allForward = tooFew || (allForward && able.size() - fit.size() > Math.max(1, few));
+        allForward = tooFew || (allForward && able.size() - fit.size() > Math.max(1, live.size() / 10));
         return allForward ? able : fit;
-    }
-
-    /** The counts are halved whenever they reach the fleet's size, so old ones fade. */
-    private void countBenchings(Set<String> live, Set<String> serving) {
-        servingBefore.stream()
-                .filter(replica -> !serving.contains(replica))
-                .forEach(replica -> benchings.merge(replica, 1, Integer::sum));
-        servingBefore = Set.copyOf(serving);
-        benchings.keySet().retainAll(live);
-        if (benchings.values().stream().mapToInt(Integer::intValue).sum() > live.size()) {
-            benchings.replaceAll((_, count) -> count / 2);
-            benchings.values().removeIf(count -> count == 0);
-        }
-    }
-
-    private Set<String> slowest(int limit) {
-        return benchings.entrySet().stream()
-                .filter(replica -> replica.getValue() > 1)
-                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
-                .limit(limit)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
     }
 
     /**
@@ -118,7 +95,7 @@ final class ZoneTrees {
         for (int slot = slots.size() - 1; slot >= 0; slot--) {
             if (!wanted.remove(slots.get(slot))) {
                 int filler = slots.size() - 1;
-                while (filler > slot && benchings.containsKey(slots.get(filler))) {
+                while (filler > slot && benchings.includes(slots.get(filler))) {
                     filler--;
                 }
                 Collections.swap(slots, slot, filler);

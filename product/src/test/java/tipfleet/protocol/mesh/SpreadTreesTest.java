@@ -147,6 +147,36 @@ class SpreadTreesTest {
         assertThat(stripesSent(plan)).doesNotContainKey(slow);
     }
 
+    @Test
+    void twoSlowReplicasOfFifteenStayLeavesAfterTheirZoneHasBeenAway() {
+        List<Peer> replicas = replicas(15);
+        List<Peer> slow = replicas.subList(0, 2);
+        plan(replicas);
+        for (int time = 0; time < 2; time++) {
+            slow.forEach(replica -> benchAndReturn(replicas, replica));
+        }
+
+        trees.plan(List.of(FEED), List.of(), Set.of());
+        Map<String, Sources> returning = trees.plan(List.of(FEED), replicas, Set.of());
+
+        for (Map<String, Sources> plan : List.of(returning, plan(replicas))) {
+            assertSound(plan, replicas);
+            assertThat(stripesSent(plan).keySet()).doesNotContainAnyElementsOf(slow);
+            assertThat(stripesSent(plan).values()).allMatch(stripes -> stripes <= 5);
+        }
+    }
+
+    @Test
+    void aNewLeaderSparesTheReplicaThatItSawBenchedAsAFollower() {
+        List<Peer> replicas = replicas(15);
+        for (int time = 0; time < 2; time++) {
+            trees.observe(ids(replicas), ids(replicas));
+            trees.observe(ids(replicas), ids(replicas.subList(1, 15)));
+        }
+
+        assertThat(stripesSent(plan(replicas))).doesNotContainKey(replicas.getFirst());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {15, 133})
     void theFirstToServeInAReturningZoneDoNotForwardForAllTheRest(int size) {
