@@ -20,7 +20,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     static final String SERVICE = "relay/3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int PING_SECONDS = 1;
+    private static final int PING_SECONDS = 2;
 
     /**
      * The longest wait for a whole frame, however many bytes trickle in. After a partition, a new connection works at
