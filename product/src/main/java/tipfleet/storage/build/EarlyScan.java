@@ -41,25 +41,26 @@ final class EarlyScan {
         this.pace = pace;
     }
 
-    /** Catches up with the final blocks of a segment that is not complete. There must be some. */
-    void advance(List<BlockInfo> finalBlocks, RunPolicy policy, Shards shards, boolean shared) {
+    /** Scans the next of a segment's final blocks, of which there must be some. Returns false if there is none, or it has given up. */
+    boolean advance(List<BlockInfo> finalBlocks, RunPolicy policy, Shards shards, boolean shared) {
         if (!finalBlocks.getFirst().equals(first)) {
             drop();
             first = finalBlocks.getFirst();
             scan = new SegmentScan(likelyParts(finalBlocks, policy, shards, shared), shards, shared, blocks, pace);
         }
         try {
-            while (scan != null && scan.blockCount() != finalBlocks.size()) {
+            if (scan != null && scan.blockCount() != finalBlocks.size()) {
                 if (scan.leadsTo(finalBlocks, shards, shared) && willFit(scan, policy)) {
                     scan.extendTo(finalBlocks.subList(0, scan.blockCount() + 1));
-                } else {
-                    drop();
+                    return true;
                 }
+                drop();
             }
         } catch (IOException e) {
             LOG.debug("the segment from block {} will be scanned when it is complete: {}", first, e.toString());
             drop();
         }
+        return false;
     }
 
     /** Cuts the parts in the order given, and then frees the memory. */

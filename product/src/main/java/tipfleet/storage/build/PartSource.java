@@ -31,7 +31,7 @@ interface PartSource {
         return 0;
     }
 
-    /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it. */
+    /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it, on any thread. */
     default void archiveTargets() throws IOException {}
 
     /** Looks for them all once more, just before the runs are sealed, and uploads any that the archive has lost. */

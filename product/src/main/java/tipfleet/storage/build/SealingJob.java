@@ -110,6 +110,11 @@ public final class SealingJob {
         return runs;
     }
 
+    /** This replica's turn at sealing the runs. */
+    int turn(Duties present) {
+        return present.turn(runs.getFirst().run().mark());
+    }
+
     boolean isSealed() {
         return runs.stream().allMatch(each -> catalogs.newest().covers(each.run()));
     }
@@ -182,7 +187,7 @@ public final class SealingJob {
                 return true;
             }
             long poll = Math.clamp(Math.max(waited, buildNanos) / 4, SOONEST_NANOS, longestPollNanos);
-            int turn = duties.turn(runs.getFirst().run().mark());
+            int turn = turn(duties);
             long turnNanos = patienceNanos() + source.archivingNanos();
             if (now() - listedNanos >= (turn == 0 ? poll / 2 : turn * turnNanos) + (turn + 1L) * listingNanos()
                     || (turn == 0 && missingCount < 0)) {

@@ -2,6 +2,8 @@ package tipfleet.storage.build;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -53,6 +55,7 @@ public final class SegmentSealer {
     private final HistoryPressure pressure;
     private final DutyCycle pace;
     private final EarlyScan early;
+    private final AtomicReference<@Nullable PartSource> toArchive = new AtomicReference<>();
     private @Nullable SealingJob job;
 
     /** The last catalog that has called for the job. An earlier one may lack a rewind's tombstone, which would drop the job's runs. */
@@ -96,12 +99,12 @@ public final class SegmentSealer {
      */
     public TaskStep step(Catalog catalog, List<Settled> window, Duties duties) throws IOException {
         Segment segment = policy.firstSegment(window, standing::wasRewoundTo);
-        pressure.sealingOverdue = segment != null
-                && policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
+        List<Settled> later = segment == null ? List.of() : window.subList(segment.entries().size(), window.size());
+        pressure.sealingOverdue = policy.firstSegment(later) != null;
         if (segment == null || !duties.areKnown()) {
             job = null;
-            scanEarly(catalog, new Segment(window).finalBlocks(), duties);
-            return TaskStep.IDLE;
+            toArchive.set(null);
+            return scanEarly(catalog, window, duties) ? TaskStep.WORKED : TaskStep.IDLE;
         }
         Shards salted = shards(catalog);
         List<SizedRun> runs = presentPolicy().cut(segment, salted, duties.isShared(), standing.namesContent()).stream()
@@ -123,6 +126,7 @@ public final class SegmentSealer {
             job = new SealingJob(
                     runs, salted, source, cut -> planned.with(segment, salted, cut), archived, catalogs, files, timing);
             plannedNanos = timing.clock().getAsLong();
+            toArchive.set(duties.isActive() && job.turn(duties) == 0 && !job.isSealed() ? source : null);
         }
         // Nobody waits for a replica that is catching up, and it needs its core for blocks.
         boolean urgent = (pressure.sealingOverdue && duties.isActive()) || budget.isFull();
@@ -130,7 +134,19 @@ public final class SegmentSealer {
         if (job.build(duties) || (!job.isSealed() && job.await(LONGEST_POLL_NANOS))) {
             return TaskStep.WORKED;
         }
-        return job.isSealed() ? TaskStep.IDLE : TaskStep.WAITING;
+        if (job.isSealed()) {
+            return TaskStep.IDLE;
+        }
+        // If the next scan waited for this seal, one late seal would make all that follow late.
+        return scanEarly(catalog, later, duties) ? TaskStep.WORKED : TaskStep.WAITING;
+    }
+
+    /** Reads back the blocks of a segment that this replica is to seal, and writes their parity, while the cut goes on. Another thread calls it. */
+    public void archiveEarly() throws IOException {
+        PartSource source = toArchive.getAndSet(null);
+        if (source != null) {
+            source.archiveTargets();
+        }
     }
 
     /** The share of a core for a cut that was not urgent when its step began. One step can outlast a whole peak. */
@@ -144,12 +160,14 @@ public final class SegmentSealer {
         return Math.min(1, atFirst * Math.pow(2, Math.max(0, patiences - PATIENCES_BEFORE_HURRYING)));
     }
 
-    /** A replica that is catching up may never cut this segment. */
-    private void scanEarly(Catalog catalog, List<BlockInfo> finalBlocks, Duties duties) throws IOException {
-        if (duties.isActive() && !finalBlocks.isEmpty() && finalBlocks.stream().noneMatch(blocks::isBorrowed)) {
-            pace.followShare(() -> usualShare(timing, timing.clock().getAsLong()));
-            early.advance(finalBlocks, presentPolicy(), shards(catalog), duties.isShared());
+    /** Scans one more block of the segment that those entries begin. A replica that is catching up may never cut it. */
+    private boolean scanEarly(Catalog catalog, List<Settled> entries, Duties duties) throws IOException {
+        List<BlockInfo> finalBlocks = Objects.requireNonNullElse(policy.firstSegment(entries, standing::wasRewoundTo), new Segment(entries)).finalBlocks();
+        if (!duties.isActive() || finalBlocks.isEmpty() || finalBlocks.stream().anyMatch(blocks::isBorrowed)) {
+            return false;
         }
+        pace.followShare(() -> usualShare(timing, timing.clock().getAsLong()));
+        return early.advance(finalBlocks, presentPolicy(), shards(catalog), duties.isShared());
     }
 
     private RunPolicy presentPolicy() {

@@ -96,7 +96,7 @@ final class SegmentSource implements PartSource {
     }
 
     @Override
-    public void archiveTargets() throws IOException {
+    public synchronized void archiveTargets() throws IOException {
         if (!archived) {
             // Those that a rewind has abandoned may be many, and were mostly sealed before.
             List<BlockInfo> bare = new ArrayList<>(served);
@@ -114,7 +114,7 @@ final class SegmentSource implements PartSource {
     }
 
     @Override
-    public void confirmTargets() throws IOException {
+    public synchronized void confirmTargets() throws IOException {
         archived &= !Parallel.map(finalBlocks, LOOK_UPS_AT_ONCE, blocks::isInArchive)
                 .contains(false);
         archiveTargets();

@@ -146,6 +146,7 @@ public final class HistoryJobs {
     }
 
     public TaskStep addParity() throws IOException {
+        sealer.archiveEarly();
         return parity.step(duties());
     }
 

@@ -1,0 +1,66 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.run.RunPolicy;
+
+/** A segment's cut, its parity and the next segment's scan do not wait for each other. No time passes in these tests, so no turn comes late. */
+class OverlappedSealingTest {
+    private static final RunPolicy POLICY = new RunPolicy(4, 0, 8, 48 << 10, 7, 3);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theSealerWritesTheParityOnAnotherThreadThanItsCut() throws IOException {
+        try (StoreFleet fleet = withOneSegmentAndAHalf(1)) {
+            BlockStore store = fleet.stores.get("replica-0");
+            var _ = task(store, Upkeep.SEAL).step();
+            assertThat(fleet.bucket.keys()).noneMatch(key -> key.startsWith(ArchiveKeys.PARITY));
+
+            Stores.work(task(store, "parity"));
+
+            assertThat(fleet.bucket.keys()).anyMatch(key -> key.startsWith(ArchiveKeys.PARITY));
+            assertThat(fleet.catalog().settledCount()).isZero();
+        }
+    }
+
+    @Test
+    void aReplicaScansTheNextSegmentWhileItWaitsForTheOthersParts() throws IOException {
+        try (StoreFleet fleet = withOneSegmentAndAHalf(3)) {
+            BlockStore store = fleet.stores.get("replica-0");
+            Hash next = fleet.chain.get(POLICY.segmentBlocks()).hash();
+            Files.write(store.path(next), new byte[0]);
+
+            Stores.work(task(store, Upkeep.SEAL));
+
+            assertThat(store.inventory().damaged())
+                    .as("what the scan has come across")
+                    .extracting(BlockInfo::hash)
+                    .containsExactly(next);
+            assertThat(fleet.catalog().settledCount()).isZero();
+        }
+    }
+
+    private StoreFleet withOneSegmentAndAHalf(int replicas) throws IOException {
+        StoreFleet fleet = new StoreFleet(folder, 3, replicas, 1L << 32, POLICY);
+        fleet.skippedTasks.add(Upkeep.SEAL);
+        fleet.grow(8);
+        return fleet;
+    }
+
+    private static Upkeep.Task task(BlockStore store, String name) {
+        return store.upkeep().tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
