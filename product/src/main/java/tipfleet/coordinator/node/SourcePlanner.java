@@ -5,13 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import tipfleet.protocol.ReplicaState;
-import tipfleet.protocol.roster.RosterEntry;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tipfleet.coordinator.raft.TaskThread;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.chain.Sources;
@@ -19,6 +18,7 @@ import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.mesh.RosterTree;
 import tipfleet.protocol.mesh.SpreadTrees;
+import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.os.Lifecycle;
 
 /** Plans who pulls blocks from whom, off the coordinator's thread and one plan at a time. Owned by that thread. */

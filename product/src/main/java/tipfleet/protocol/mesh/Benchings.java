@@ -21,7 +21,8 @@ final class Benchings {
                 .toList();
         servingBefore = Set.copyOf(serving);
         benched.forEach(replica -> counts.merge(replica, 1, Integer::sum));
-        if (!benched.isEmpty() && counts.values().stream().mapToInt(Integer::intValue).sum() > live.size()) {
+        if (!benched.isEmpty()
+                && counts.values().stream().mapToInt(Integer::intValue).sum() > live.size()) {
             counts.replaceAll((_, count) -> count / 2);
             counts.values().removeIf(count -> count == 0);
         }

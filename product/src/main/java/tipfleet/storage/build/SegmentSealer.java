@@ -99,7 +99,8 @@ public final class SegmentSealer {
      */
     public TaskStep step(Catalog catalog, List<Settled> window, Duties duties) throws IOException {
         Segment segment = policy.firstSegment(window, standing::wasRewoundTo);
-        List<Settled> later = segment == null ? List.of() : window.subList(segment.entries().size(), window.size());
+        List<Settled> later =
+                segment == null ? List.of() : window.subList(segment.entries().size(), window.size());
         pressure.sealingOverdue = policy.firstSegment(later) != null;
         if (segment == null || !duties.areKnown()) {
             job = null;
@@ -162,7 +163,9 @@ public final class SegmentSealer {
 
     /** Scans one more block of the segment that those entries begin. A replica that is catching up may never cut it. */
     private boolean scanEarly(Catalog catalog, List<Settled> entries, Duties duties) throws IOException {
-        List<BlockInfo> finalBlocks = Objects.requireNonNullElse(policy.firstSegment(entries, standing::wasRewoundTo), new Segment(entries)).finalBlocks();
+        List<BlockInfo> finalBlocks = Objects.requireNonNullElse(
+                        policy.firstSegment(entries, standing::wasRewoundTo), new Segment(entries))
+                .finalBlocks();
         if (!duties.isActive() || finalBlocks.isEmpty() || finalBlocks.stream().anyMatch(blocks::isBorrowed)) {
             return false;
         }
