@@ -193,6 +193,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [A zone's loss on real machines](zone-loss-on-machines.md) | Over a year of history, 45 one-core replicas first collapsed at the usual load, since packets were the limit. They now carry twice that, but losing a zone then fails a tenth of the requests. |
 | [Where the time goes](where-the-time-goes.md) | On the new query path 45 replicas carry a zone's loss at the full rate, and 400 at two thirds of it. Beyond that the gateways' hosts run out of packets. It has each phase's tail, and what the hosts were doing. |
 | [A zone's return](a-zones-return.md) | Three faults kept a returning zone out until a new catalog tipped the survivors over. Returning replicas now feed each other, and take calls only as they get their shards. Empty ones were slow because SHA-256 had not been optimised. |
+| [Borrowed blocks](borrowed-blocks.md) | An empty replica reads only the indexes of its settled blocks, and serves in half the time. Sealing's steps overlap. It has the misses for a paused zone and for an idle replica's packets. |
 | [The first check of the new query path](check-of-the-new-path.md) | Testers found a loss and three kinds of wrong answer, of which one case is left. It lists what is unexplained, the tests that became weaker, and the missed targets. |
 | [Three zones and one cell](three-zones-and-a-cell.md) | Against a real bucket's habits, 45 replicas carried three of five losses of a zone within 300 ms. One cell carried 2,700 requests/s for each replica. |
 | [Three zones, a cut and the highest rate](three-zones-to-the-limit.md) | 45 replicas lost a zone three times at a p99 of about 210 ms, and carried the rate for each of 240. A cut showed a bug in benching. |
