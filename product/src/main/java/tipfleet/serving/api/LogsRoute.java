@@ -27,7 +27,7 @@ record LogsRoute(EventsRead<JsonSpan> read) implements Route.Rest<Page<Placed<Js
     private static void item(Placed<JsonSpan> log, JsonOut json) {
         String separator = "{";
         for (JsonSpan.Entries field = log.item().members(); field.next(); ) {
-            if (OWN.stream().noneMatch(field::isNamed)) {
+            if (field.indexIn(OWN) < 0) {
                 json.raw(separator).raw(field.whole());
                 separator = ",";
             }

@@ -39,9 +39,8 @@ public final class LogCounter {
 
     private boolean count(StoredTransaction earlier) {
         long logs = logsBefore.getLast();
-        for (JsonSpan.Entries log = TransactionMember.logsOf(
-                                earlier.transaction().ethereum())
-                        .elements();
+        for (JsonSpan.Entries log =
+                        TransactionMember.eachLog(earlier.transaction().ethereum());
                 log.next(); ) {
             logs++;
         }

@@ -114,8 +114,7 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
 
     @Override
     public void forEachMatch(StoredTransaction stored, ObjIntConsumer<JsonSpan> action) {
-        JsonSpan logs = TransactionMember.logsOf(stored.transaction().ethereum());
-        JsonSpan.Entries log = logs.elements();
+        JsonSpan.Entries log = TransactionMember.eachLog(stored.transaction().ethereum());
         for (int position = 0; log.next(); position++) {
             if (matches(log.value())) {
                 action.accept(log.value(), position);
@@ -130,7 +129,11 @@ public record LogPattern(AnyOf addresses, List<AnyOf> topics) implements EventPa
         if (topics.isEmpty()) {
             return true;
         }
-        JsonSpan.Entries actual = log.member("topics").elements();
+        JsonSpan.Entries field = log.members();
+        if (!field.find("topics")) {
+            return false;
+        }
+        JsonSpan.Entries actual = field.elements();
         for (AnyOf topic : topics) {
             if (!actual.next() || !(topic.isAnything() || topic.matches(actual.value()))) {
                 return false;

@@ -181,9 +181,9 @@ final class RpcObjects {
         Published(JsonSpan object, Names names) {
             this.names = names;
             for (JsonSpan.Entries field = object.members(); field.next(); ) {
-                if (indexOf(field, names.derived()) < 0) {
+                if (field.indexIn(names.derived()) < 0) {
                     json.raw(",").raw(field.whole());
-                    int required = indexOf(field, names.required());
+                    int required = field.indexIn(names.required());
                     present |= required < 0 ? 0 : 1 << required;
                 }
             }
@@ -199,15 +199,6 @@ final class RpcObjects {
                 standIn.run();
             }
             return this;
-        }
-
-        private static int indexOf(JsonSpan.Entries field, List<String> names) {
-            for (int i = 0; i < names.size(); i++) {
-                if (field.isNamed(names.get(i))) {
-                    return i;
-                }
-            }
-            return -1;
         }
     }
 }

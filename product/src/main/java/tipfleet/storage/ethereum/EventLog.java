@@ -2,7 +2,8 @@ package tipfleet.storage.ethereum;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Bytes;
@@ -17,15 +18,22 @@ import tipfleet.protocol.ledger.Transaction;
  */
 public record EventLog(
         JsonSpan json, int position, @Nullable Address address, List<@Nullable Hash> topics) {
-    /** The transaction's logs, parsed one at a time, since there may be millions. */
-    public static Iterable<EventLog> of(Transaction transaction) {
-        return () -> {
-            JsonSpan.Entries log =
-                    TransactionMember.logsOf(transaction.ethereum()).elements();
-            return IntStream.iterate(0, _ -> log.next(), position -> position + 1)
-                    .mapToObj(position -> parse(log.value(), position))
-                    .iterator();
-        };
+    /** Visits the transaction's logs that have a wanted number of topics. They are parsed one at a time, since there may be millions. */
+    static void forEach(Transaction transaction, IntPredicate wantsTopicCount, Consumer<EventLog> action) {
+        List<JsonSpan> topics = new ArrayList<>();
+        JsonSpan.Entries log = TransactionMember.eachLog(transaction.ethereum());
+        for (int position = 0; log.next(); position++) {
+            topics.clear();
+            JsonSpan.Entries field = log.members();
+            if (field.find("topics")) {
+                for (JsonSpan.Entries topic = field.elements(); topic.next(); ) {
+                    topics.add(topic.value());
+                }
+            }
+            if (wantsTopicCount.test(topics.size())) {
+                action.accept(parse(log.value(), position, topics));
+            }
+        }
     }
 
     public @Nullable Hash topic(int place) {
@@ -43,10 +51,10 @@ public record EventLog(
         return bytes.length == Address.BYTES ? Address.of(bytes) : null;
     }
 
-    private static EventLog parse(JsonSpan json, int position) {
-        List<@Nullable Hash> topics = new ArrayList<>();
-        for (JsonSpan.Entries topic = json.member("topics").elements(); topic.next(); ) {
-            byte[] bytes = bytes(topic.value());
+    private static EventLog parse(JsonSpan json, int position, List<JsonSpan> published) {
+        List<@Nullable Hash> topics = new ArrayList<>(published.size());
+        for (JsonSpan topic : published) {
+            byte[] bytes = bytes(topic);
             topics.add(bytes.length == Hash.BYTES ? Hash.of(bytes) : null);
         }
         return new EventLog(json, position, address(json.member("address")), topics);

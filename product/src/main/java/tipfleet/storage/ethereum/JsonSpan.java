@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,12 @@ public final class JsonSpan {
 
     /** Walks an object's members. Any other value has none. */
     public Entries members() {
-        return new Entries(isObject() ? from + 1 : to, true);
+        return new Entries(isObject() ? from : to, true);
     }
 
     /** Walks an array's elements. Any other value has none. */
     public Entries elements() {
-        return new Entries(startsWith('[') ? from + 1 : to, false);
+        return new Entries(startsWith('[') ? from : to, false);
     }
 
     /** The same, as a stream. */
@@ -86,12 +87,8 @@ public final class JsonSpan {
 
     /** The value of the member with that ASCII name, or {@link #MISSING}. */
     public JsonSpan member(String name) {
-        for (Entries member = members(); member.next(); ) {
-            if (member.isNamed(name)) {
-                return member.value();
-            }
-        }
-        return MISSING;
+        Entries member = members();
+        return member.find(name) ? member.value() : MISSING;
     }
 
     private boolean startsWith(char first) {
@@ -124,26 +121,34 @@ public final class JsonSpan {
         return to;
     }
 
-    /** Nearly all bytes are hex digits in strings, so it looks at eight at a time. */
+    /** A quote is escaped if an odd number of backslashes comes before it. */
     private int closingQuote(int start) {
-        int at = start;
-        while (at < to) {
-            if (at + Long.BYTES <= to) {
-                long word = (long) WORD.get(bytes, at);
-                long found = zeroBytes(word ^ ONES * '"') | zeroBytes(word ^ ONES * '\\');
-                if (found == 0) {
-                    // The step is a constant, so that the next load need not wait for this one.
-                    at += Long.BYTES;
-                    continue;
-                }
-                at += Long.numberOfTrailingZeros(found) / Byte.SIZE;
+        for (int at = nextQuote(start); at < to; at = nextQuote(at + 1)) {
+            int plain = at;
+            while (bytes[plain - 1] == '\\') {
+                plain--;
             }
-            if (bytes[at] == '"') {
+            if ((at - plain) % 2 == 0) {
                 return at;
             }
-            at += bytes[at] == '\\' ? 2 : 1;
         }
         return to;
+    }
+
+    /** Nearly all bytes are hex digits in strings, so it looks at eight at a time. */
+    private int nextQuote(int start) {
+        int at = start;
+        // The step is a constant, so that the next load need not wait for this one.
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            long found = zeroBytes((long) WORD.get(bytes, at) ^ ONES * '"');
+            if (found != 0) {
+                return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+            }
+        }
+        while (at < to && bytes[at] != '"') {
+            at++;
+        }
+        return at;
     }
 
     /** The lowest bit that is set is in the lowest byte that is zero. */
@@ -151,28 +156,61 @@ public final class JsonSpan {
         return (word - ONES) & ~word & (ONES << 7);
     }
 
-    /** A place among members or elements. Its entry may be read after a move that returned true. */
+    /**
+     * A place among members or elements. Its entry may be read after a move that returned true. A value's end is sought only when it is
+     * needed, so a walk that goes into values by {@link #members} and {@link #elements} passes each byte once.
+     */
     public final class Entries {
+        private static final int UNKNOWN = -1;
+
         private final boolean named;
-        private int next;
         private int start;
         private int valueStart;
+
+        /** Where the comma or the bracket after the entry is. Before the first move, where the opening bracket is. */
         private int end;
 
-        private Entries(int first, boolean named) {
-            this.next = first;
+        private @Nullable Entries inner;
+
+        private Entries(int opening, boolean named) {
+            this.end = opening;
             this.named = named;
         }
 
         public boolean next() {
-            if (next >= to - 1) {
+            int after = end();
+            if (after >= to - 1 || isClosing(after)) {
                 return false;
             }
-            start = next;
+            if (isClosing(after + 1)) {
+                end++;
+                return false;
+            }
+            start = after + 1;
             valueStart = named ? Math.min(to, endOfValue(start) + 1) : start;
-            end = endOfValue(valueStart);
-            next = end + 1;
+            end = UNKNOWN;
+            inner = null;
             return true;
+        }
+
+        /** Moves on to the member with that ASCII name, if there is one. */
+        public boolean find(String ascii) {
+            while (next()) {
+                if (isNamed(ascii)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** Walks the value's members. That walk ends when this one moves, or is asked for its value. */
+        public Entries members() {
+            return enter('{', true);
+        }
+
+        /** The same for its elements. */
+        public Entries elements() {
+            return enter('[', false);
         }
 
         public boolean isNamed(String ascii) {
@@ -187,13 +225,51 @@ public final class JsonSpan {
             return true;
         }
 
+        /** Which of those ASCII names the member has, or -1. */
+        public int indexIn(List<String> names) {
+            for (int i = 0; i < names.size(); i++) {
+                if (isNamed(names.get(i))) {
+                    return i;
+                }
+            }
+            return -1;
+        }
+
         public JsonSpan value() {
-            return new JsonSpan(bytes, valueStart, end);
+            return new JsonSpan(bytes, valueStart, end());
         }
 
         /** A member's name, colon and value. */
         public JsonSpan whole() {
-            return new JsonSpan(bytes, start, end);
+            return new JsonSpan(bytes, start, end());
+        }
+
+        private Entries enter(char bracket, boolean hasNames) {
+            if (valueStart >= to || bytes[valueStart] != bracket) {
+                return new Entries(to, hasNames);
+            }
+            inner = new Entries(valueStart, hasNames);
+            return inner;
+        }
+
+        private int end() {
+            if (end == UNKNOWN) {
+                end = inner == null ? endOfValue(valueStart) : inner.finish();
+            }
+            return end;
+        }
+
+        /** Passes the remaining entries and the closing bracket, and says where that leaves it. */
+        private int finish() {
+            boolean more = true;
+            while (more) {
+                more = next();
+            }
+            return Math.min(to, end + 1);
+        }
+
+        private boolean isClosing(int at) {
+            return bytes[at] == '}' || bytes[at] == ']';
         }
     }
 }

@@ -30,4 +30,11 @@ public record TransactionMember(JsonSpan transaction, JsonSpan receipt, JsonSpan
         ReadMeter.charge(member.length());
         return JsonSpan.of(member.array(), 0).member("logs");
     }
+
+    /** Walks them, without seeking their end first. */
+    public static JsonSpan.Entries eachLog(Bytes member) {
+        ReadMeter.charge(member.length());
+        JsonSpan.Entries part = JsonSpan.of(member.array(), 0).members();
+        return part.find("logs") ? part.elements() : JsonSpan.MISSING.elements();
+    }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
@@ -41,11 +42,16 @@ public final class TransferRules {
 
     /** Leave out the transaction's {@code ethereum} member if its block has none. */
     public static List<AssetTransfer> of(Transaction transaction) {
-        return of(transaction, _ -> {});
+        // Most logs have three topics, and those never add a transfer.
+        return of(transaction, topics -> topics == 2 || topics == 4, _ -> {});
     }
 
     /** The same, for a caller that wants to see each log too. */
     public static List<AssetTransfer> of(Transaction transaction, Consumer<EventLog> logs) {
+        return of(transaction, _ -> true, logs);
+    }
+
+    private static List<AssetTransfer> of(Transaction transaction, IntPredicate topicCounts, Consumer<EventLog> logs) {
         TransferRules rules = new TransferRules(transaction);
         for (Transfer each : transaction.transfers()) {
             TransferKind kind = each.asset() == null ? TransferKind.COIN : TransferKind.TOKEN;
@@ -53,7 +59,7 @@ public final class TransferRules {
         }
         rules.addCreation();
         if (!transaction.ethereum().isEmpty()) {
-            EventLog.of(transaction).forEach(logs.andThen(rules::addFrom));
+            EventLog.forEach(transaction, topicCounts, logs.andThen(rules::addFrom));
         }
         return rules.found;
     }

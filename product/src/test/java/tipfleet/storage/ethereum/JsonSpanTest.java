@@ -3,6 +3,8 @@ package tipfleet.storage.ethereum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -24,6 +26,13 @@ class JsonSpanTest {
     @Property(seed = "2", tries = 10_000)
     void otherBytesGiveSpansThatStayInsideThem(@ForAll("texts") String text) {
         assertInside(JsonSpan.of(text.getBytes(UTF_8), 0));
+    }
+
+    @Property(seed = "3", tries = 3_000)
+    void aWalkThatEntersSomeValuesAndLeavesThemEarlyKeepsItsPlace(@ForAll("values") Object value, @ForAll long seed) {
+        byte[] bytes = JSON.writeValueAsBytes(List.of(value, value));
+
+        assertWalk(JsonSpan.of(bytes, 0).elements(), JSON.readTree(bytes), new Random(seed));
     }
 
     @Provide
@@ -55,10 +64,27 @@ class JsonSpanTest {
         assertThat(count).isEqualTo(expected.isArray() ? expected.size() : 0);
     }
 
+    private static void assertWalk(JsonSpan.Entries walk, JsonNode container, Random random) {
+        for (JsonNode expected : container) {
+            if (random.nextInt(8) == 0) {
+                return;
+            }
+            assertThat(walk.next()).isTrue();
+            if (random.nextInt(4) > 0) {
+                assertWalk(expected.isObject() ? walk.members() : walk.elements(), expected, random);
+            }
+            if (random.nextBoolean()) {
+                assertSame(walk.value(), expected);
+            }
+        }
+        assertThat(walk.next()).isFalse();
+    }
+
     private static void assertInside(JsonSpan span) {
         assertThat(span.offset() + span.length()).isBetween(span.offset(), span.array().length);
         assertThat(span.text() == null || !span.isObject()).isTrue();
         for (JsonSpan.Entries entry = span.isObject() ? span.members() : span.elements(); entry.next(); ) {
+            boolean _ = entry.members().next() || entry.elements().next();
             assertInside(entry.value());
         }
     }
