@@ -20,6 +20,7 @@ import tipfleet.storage.index.Postings;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.ScanRange;
 import tipfleet.storage.search.OverlappedReads;
+import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
@@ -49,6 +50,11 @@ public final class EventSearch {
     private final ObjLongConsumer<BitSet> narrowing;
     private final List<KeyScan> scans = new ArrayList<>();
     private final Deque<Span> spans = new ArrayDeque<>();
+
+    /** Those of the block that was read last. */
+    private Snapshot.@Nullable Ranges ranges;
+
+    private long rangesHeight;
 
     /** The range's limit says about how many transactions will be wanted. */
     public EventSearch(ChainView chain, List<EventKey> keys, ScanRange range) {
@@ -105,10 +111,17 @@ public final class EventSearch {
     }
 
     private List<StoredTransaction> read(Span span, int first, int count) {
-        return inOrder(chain.snapshot().transactions(chain.header(span.height()), first, count)).stream()
-                .map(each -> new StoredTransaction(
-                        each.block(), each.index(), span.postings().counted(each.transaction())))
-                .toList();
+        if (ranges == null || rangesHeight != span.height()) {
+            ranges = chain.snapshot().ranges(chain.header(span.height()));
+            rangesHeight = span.height();
+        }
+        List<StoredTransaction> read = inOrder(ranges.read(first, count));
+        return span.postings().hasMembers()
+                ? read
+                : read.stream()
+                        .map(each -> new StoredTransaction(
+                                each.block(), each.index(), span.postings().counted(each.transaction())))
+                        .toList();
     }
 
     private List<Span> nextSpans(int transactions) {

@@ -43,6 +43,12 @@ public final class BlockFile {
         T map(BlockHeader block, int index, Transaction transaction);
     }
 
+    /** Reads ranges of one block's transactions. */
+    @FunctionalInterface
+    public interface Ranges<T> {
+        List<T> read(int firstIndex, int limit) throws IOException;
+    }
+
     /** Checks a whole file against its registered size and content digest. */
     public static void verify(Path file, BlockInfo info) throws IOException {
         long size = Files.size(file);
@@ -119,7 +125,7 @@ public final class BlockFile {
 
     /** The position of the transaction with that index, or the end of the last one for an index past it. */
     public int position(int index) throws IOException {
-        return positions().get(Math.clamp(index, 0, info.header().transactionCount()));
+        return positions().reader().get(Math.clamp(index, 0, info.header().transactionCount()));
     }
 
     /** The indexes of the transactions at those positions, which must rise. It reads each of them or the list of all, whichever is less. */
@@ -156,13 +162,28 @@ public final class BlockFile {
 
     /** Visits up to {@code limit} transactions, in block order from {@code firstIndex}, while more are wanted. */
     public void scan(int firstIndex, int limit, EncodedTransaction.Visitor visitor) throws IOException {
+        scan(positions().reader(), firstIndex, limit, visitor);
+    }
+
+    private void scan(PositionList.Reader positions, int firstIndex, int limit, EncodedTransaction.Visitor visitor)
+            throws IOException {
         int count = Math.min(limit, info.header().transactionCount() - firstIndex);
         if (count > 0) {
             frames.scan(
-                    position(firstIndex),
-                    position(firstIndex + count),
+                    positions.get(firstIndex),
+                    positions.get(firstIndex + count),
                     (position, payload) -> visitor.visit(new EncodedTransaction(position, payload)));
         }
+    }
+
+    /** For one thread that reads several ranges. It reads the positions of neighbouring ones once. */
+    public <T> Ranges<T> ranges(TransactionMapper<T> mapper) {
+        PositionList.Reader positions = positions().reader();
+        return (firstIndex, limit) -> {
+            List<T> range = new ArrayList<>();
+            scan(positions, firstIndex, limit, transaction -> range.add(map(transaction, mapper)));
+            return range;
+        };
     }
 
     /** The same, decoded. */
@@ -179,6 +200,7 @@ public final class BlockFile {
     public <T> void transactions(BitSet indexes, int longestGap, TransactionMapper<T> mapper, Predicate<T> wantsMore)
             throws IOException {
         boolean[] goesOn = {true};
+        PositionList.Reader positions = positions().reader();
         for (int first = indexes.nextSetBit(0), next; first >= 0 && goesOn[0]; first = next) {
             int end;
             next = first;
@@ -186,7 +208,7 @@ public final class BlockFile {
                 end = indexes.nextClearBit(next);
                 next = indexes.nextSetBit(end);
             } while (next >= 0 && next - end <= longestGap);
-            scan(first, end - first, each -> {
+            scan(positions, first, end - first, each -> {
                 goesOn[0] = !indexes.get(each.index()) || wantsMore.test(map(each, mapper));
                 return goesOn[0];
             });

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rising list of file positions, in frames of one size, so that any part of it can be read and checked alone. One lists
@@ -34,8 +35,8 @@ record PositionList(FrameReader frames, int start, int count) {
         return start;
     }
 
-    int get(int index) throws IOException {
-        return get(group(index / GROUP_POSITIONS), index % GROUP_POSITIONS);
+    Reader reader() {
+        return new Reader();
     }
 
     /** Visits the positions below that one, highest first, and returns whether the visitor wants more. */
@@ -115,5 +116,20 @@ record PositionList(FrameReader frames, int start, int count) {
 
     private static int get(ByteBuffer group, int slot) {
         return group.getInt(group.position() + slot * Integer.BYTES);
+    }
+
+    /** Looks positions up for one thread, and keeps the last frame. */
+    final class Reader {
+        private @Nullable ByteBuffer last;
+        private int lastNumber;
+
+        int get(int index) throws IOException {
+            int number = index / GROUP_POSITIONS;
+            if (last == null || number != lastNumber) {
+                last = group(number);
+                lastNumber = number;
+            }
+            return PositionList.get(last, index % GROUP_POSITIONS);
+        }
     }
 }

@@ -34,6 +34,8 @@ final class BlockFiles implements AutoCloseable {
     private static final Duration SCAN_TIME = Duration.ofMinutes(1);
     private static final int USUAL_TRANSACTION_BYTES = 1024;
 
+    final MemberSizes memberSizes = new MemberSizes();
+
     private final StoreFolder folder;
     private final BlockBytes open;
     private final IndexArenas indexes;

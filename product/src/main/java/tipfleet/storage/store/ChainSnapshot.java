@@ -162,6 +162,11 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
+    public int ethereumBytes(BlockHeader block) {
+        return files.memberSizes.of(reader(block).info(), () -> ethereum(block).length());
+    }
+
+    @Override
     public void prefetchEthereum(long fromHeight, long toHeight) {
         sealed.members().prefetch(fromHeight, toHeight);
     }
@@ -174,6 +179,19 @@ final class ChainSnapshot implements Snapshot {
         } catch (IOException e) {
             throw files.failed(file.info(), e);
         }
+    }
+
+    @Override
+    public Ranges ranges(BlockHeader block) {
+        BlockFile file = reader(block);
+        BlockFile.Ranges<StoredTransaction> ranges = file.ranges(StoredTransaction::new);
+        return (firstIndex, limit) -> {
+            try {
+                return ranges.read(firstIndex, limit);
+            } catch (IOException e) {
+                throw files.failed(file.info(), e);
+            }
+        };
     }
 
     @Override

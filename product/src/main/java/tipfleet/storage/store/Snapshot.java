@@ -33,6 +33,12 @@ import tipfleet.storage.search.QueryReads;
  * and a short page always mean that there is no more.
  */
 public interface Snapshot extends AutoCloseable {
+    /** Reads ranges of one block's transactions for one thread, while the snapshot is pinned. */
+    @FunctionalInterface
+    interface Ranges {
+        List<StoredTransaction> read(int firstIndex, int limit);
+    }
+
     BlockHeader header();
 
     /** The height of the lowest block of this chain that the fleet has. It reads nothing. */
@@ -57,6 +63,11 @@ public interface Snapshot extends AutoCloseable {
     /** The {@code ethereum} member of a block on this chain. */
     Bytes ethereum(BlockHeader block);
 
+    /** Its length, which may be known without a read. */
+    default int ethereumBytes(BlockHeader block) {
+        return ethereum(block).length();
+    }
+
     /** Says that the members at these heights will be read soon. It neither waits nor throws. */
     default void prefetchEthereum(long fromHeight, long toHeight) {}
 
@@ -71,6 +82,11 @@ public interface Snapshot extends AutoCloseable {
         List<StoredTransaction> page = new ArrayList<>();
         transactions(block, firstIndex, limit, page::add);
         return page;
+    }
+
+    /** The same for several ranges of one block, which costs less than asking for each. */
+    default Ranges ranges(BlockHeader block) {
+        return (firstIndex, limit) -> transactions(block, firstIndex, limit);
     }
 
     /** The same for the transactions with those indexes. */
