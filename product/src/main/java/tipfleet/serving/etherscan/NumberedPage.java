@@ -1,19 +1,11 @@
 package tipfleet.serving.etherscan;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.query.BlockId;
 import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.CostClass;
-import tipfleet.serving.query.Cursor;
 import tipfleet.serving.query.EventPattern;
 import tipfleet.serving.query.EventsRead;
 import tipfleet.serving.query.Heights;
@@ -24,21 +16,17 @@ import tipfleet.serving.query.Paging;
 import tipfleet.serving.query.Placed;
 import tipfleet.serving.query.Read;
 import tipfleet.serving.query.ReadKey;
-import tipfleet.serving.query.ReadLimitException;
 import tipfleet.storage.ethereum.AssetTransfer;
 import tipfleet.storage.ethereum.TransferKind;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
- * Items of a list by their number. It pages through the list with cursors as its result is consumed, so a later page costs all before it.
+ * Items of a list by their number. It {@linkplain ListWalk walks} the list as its result is consumed.
  *
  * @param from the lowest block, which like {@code to} is included
  */
 record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascending, long skip, long count)
         implements Read<Stream<Placed<T>>> {
-    private static final int LONGEST_STEP = 1_000;
-    private static final int MOST_STEPS = 200;
-
     /** The page may have rows that the fleet lacks. Etherscan's clients would take any list for the whole. */
     static final class BeforeFirstBlockException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -110,33 +98,14 @@ record NumberedPage<T>(Source<T> source, BlockId from, BlockId to, boolean ascen
     }
 
     private Stream<Placed<T>> items(Heights heights, ChainView chain) {
-        AtomicInteger steps = new AtomicInteger();
-        Function<@Nullable Cursor, Page<Placed<T>>> pageAfter = cursor -> {
-            if (steps.incrementAndGet() > MOST_STEPS) {
-                throw new ReadLimitException(MOST_STEPS, "pages");
-            }
-            int limit = cursor == null ? (int) Math.min(skip + count, LONGEST_STEP) : LONGEST_STEP;
-            Page<Placed<T>> page =
-                    source.page(new Paging(Cursor.ListName.TRANSACTIONS, heights, ascending, limit, cursor), chain);
-            Set<StoredTransaction> counted = Collections.newSetFromMap(new IdentityHashMap<>());
-            page.items().stream().map(Placed::stored).filter(counted::add).forEach(chain::countRead);
-            return page;
-        };
-        Stream<Placed<T>> stored = Stream.iterate(
-                        Optional.of(pageAfter.apply(null)),
-                        Optional::isPresent,
-                        page -> page.map(Page::next).map(pageAfter))
-                .flatMap(page -> page.orElseThrow().items().stream())
-                .filter(source::shows);
+        Stream<Placed<T>> stored = new ListWalk<>(this, heights, chain).rows();
         // Only a page that needs a row from below the first block consumes this.
         Stream<Placed<T>> lacked = Stream.of(chain.firstHeight())
                 .filter(first -> heights.after() + 1 < Math.min(first, heights.before()))
                 .map(_ -> {
                     throw new BeforeFirstBlockException();
                 });
-        return (ascending ? Stream.concat(lacked, stored) : Stream.concat(stored, lacked))
-                .skip(skip)
-                .limit(count);
+        return (ascending ? Stream.concat(lacked, stored) : Stream.concat(stored, lacked)).limit(count);
     }
 
     @Override

@@ -84,7 +84,8 @@ sealed interface RunResult {
     private static Answered run(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
         TipName tip = TipName.of(at);
         return switch (call.route()) {
-            case Route.Query<?> query -> new Answered(tip, query.answer(at.newView(), call.position(), bodies));
+            case Route.Query<?> query ->
+                new Answered(tip, query.answer(at.newView().using(source.outlines), call.position(), bodies));
             case Route.Stream stream ->
                 new Answered(
                         tip,

@@ -17,6 +17,7 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.query.StepOutlines;
 import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.store.DamagedDataException;
 
@@ -47,6 +48,7 @@ public final class SnapshotSource {
     /** Each may hold the largest answer. */
     final Workers costly = Workers.threads(2, LowPriority.threads("costly", COSTLY_NICE));
 
+    final StepOutlines outlines = new StepOutlines();
     final CostlyPace costlyPace;
     final SuspendedCalls suspended;
     final WaitMetrics waits;

@@ -59,6 +59,7 @@ public final class ChainView {
     private boolean lackedTopics;
     private boolean tookDetour;
     private @Nullable LastMember lastMember;
+    private @Nullable StepOutlines outlines;
 
     /**
      * The chain of that snapshot, with its tip's marks.
@@ -102,6 +103,16 @@ public final class ChainView {
             throw new HistoryUnavailableException("this replica lacks the abandoned block " + name, null);
         }
         return block;
+    }
+
+    /** Lets this view use what its replica remembers, and returns it. */
+    public ChainView using(StepOutlines remembered) {
+        outlines = remembered;
+        return this;
+    }
+
+    public @Nullable StepOutlines outlines() {
+        return outlines;
     }
 
     public ChainView withFreshBudgets() {
@@ -189,7 +200,7 @@ public final class ChainView {
     }
 
     /** The block at a height that the chain has. */
-    BlockHeader header(long height) {
+    public BlockHeader header(long height) {
         return Objects.requireNonNull(snapshot.block(height));
     }
 
@@ -267,9 +278,15 @@ public final class ChainView {
     }
 
     public TransactionMember member(StoredTransaction stored) {
-        return stored.transaction().ethereum().isEmpty()
+        if (stored.transaction().ethereum().isEmpty()) {
+            return TransactionMember.NONE;
+        }
+        requireBytesLeft();
+        int blockBytes = snapshot.ethereumBytes(stored.block());
+        bytesRead += blockBytes;
+        return blockBytes == 0
                 ? TransactionMember.NONE
-                : member(stored, member(stored.block()));
+                : TransactionMember.of(stored.transaction().ethereum());
     }
 
     /**
@@ -341,6 +358,16 @@ public final class ChainView {
         requireWithin(++transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
         bytesRead += stored.transaction().weightBytes();
         requireBytesLeft();
+    }
+
+    /** Counts as {@link #countRead} would for transactions of that total weight, unless it would throw for one of them. */
+    public boolean tryCountReads(int transactions, long bytes) {
+        boolean fits = transactionsRead + transactions <= MAX_TRANSACTIONS_READ && bytesRead + bytes <= MAX_BYTES_READ;
+        if (fits) {
+            transactionsRead += transactions;
+            bytesRead += bytes;
+        }
+        return fits;
     }
 
     public void countScannedBlocks(long blocks) {
