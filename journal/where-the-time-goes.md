@@ -214,3 +214,8 @@ Does one cell still carry 2,250 requests/s for each replica with its smaller win
 Was the last failed loss the hosts' doing or the build's? Does a cut by the network, which leaves connections half open and the far side running, go as a pause does? Does a large merge show in the waits?
 And with a zone away, at what rate do 45 replicas and their six gateways fail, and which of them is full first? That says how few replicas would do, and whether the front that is planned for 400 will hold.
 The same hosts then carry a young ledger with logs, which has never run on them. One machine has neither their cost of packets nor their stolen time.
+
+## The question of two cells in a zone
+
+Since cells became smaller, no zone has had more than one on real hosts, and the only return of many replicas failed. Do 180 replicas, the fewest that give each of three zones two cells, carry a pause, a return with empty disks and a cut at the target's rate?
+Their gateways take as many requests each as those planned for 400, and a tenth of them are slowed. The run also tries the fixes for benching, borrowed blocks and starved gateways, for a third of the cost of finding a fault at full size.
