@@ -143,7 +143,7 @@ final class PublishCommand implements Callable<Integer> {
                     if (blocks == 0) {
                         throw new IOException("the input has no block");
                     }
-                    publisher.finishBranch();
+                    publisher.endInput();
                     return;
                 }
             }

@@ -52,6 +52,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         A_PAUSE_ENDS_A_STAGED_BRANCH,
         A_PAUSE_ENDS_ANY_BRANCH,
         AN_OLD_FILE_RETURNS,
+        THE_END_OF_A_PIPE_IS_BELIEVED,
         A_NEW_BLOCK_ON_A_LEFT_BRANCH_IS_ONLY_REPORTED,
         A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED
     }
@@ -222,6 +223,10 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         if (now.position != null && now.line == now.next - 1 && mayEnd(now)) {
             step.accept("ends", PipeModel::endInput);
         }
+        // A branch whose last block is new ends with the input, even if that splits it.
+        if (now.position != null && (now.held == null || now.position.kind() != Kind.NEW)) {
+            step.accept("loses its producer", PipeModel::loseProducer);
+        }
         if (jumps == setup.jumps()) {
             return;
         }
@@ -241,7 +246,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         }
     }
 
-    /** The end of the input is the producer's word. An old file is told from it only on a ledger that has made no return. */
+    /** The end of a file is the producer's word. An old file is told from it only on a ledger that has made no return. */
     private boolean mayEnd(Pipe pipe) {
         boolean isOldFile = !pipe.hasJumped
                 && lines.get(pipe.line).ends()
@@ -368,9 +373,18 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
     private void endInput(Pipe pipe) {
         if (pipe.held != null) {
             finish(pipe);
-        } else if (pipe.position.returnsAtEnd()) {
+        } else if (pipe.position.rests() && pipe.position.returnsAtEnd()) {
             pipe.holdsReplay = pipe.line < lines.size() - 1;
             postReturn(pipe);
+        }
+        pipe.isDead = true;
+    }
+
+    private void loseProducer(Pipe pipe) {
+        if (has(Flaw.THE_END_OF_A_PIPE_IS_BELIEVED) || !pipe.position.mayBeCutReplay()) {
+            endInput(pipe);
+        } else if (!pipe.position.isOvertaken(view())) {
+            report(pipe);
         }
         pipe.isDead = true;
     }

@@ -27,6 +27,7 @@ class PipeModelTest {
         "A_PAUSE_ENDS_A_STAGED_BRANCH, 1, a replay moves the head back",
         "A_PAUSE_ENDS_ANY_BRANCH, 1, a fork is split",
         "AN_OLD_FILE_RETURNS, 1, a replay moves the head back",
+        "THE_END_OF_A_PIPE_IS_BELIEVED, 1, a replay moves the head back",
         "A_NEW_BLOCK_ON_A_LEFT_BRANCH_IS_ONLY_REPORTED, 1, the ledger's next block does not end the refusals",
         "A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED, 2, a pipe that is on the head disputes it"
     })

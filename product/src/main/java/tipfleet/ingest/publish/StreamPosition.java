@@ -9,7 +9,7 @@ import tipfleet.protocol.ledger.BlockHeader;
  * Where a stream of blocks stands, and what it may tell the fleet from there. It is immutable, and does no I/O.
  *
  * <p>A producer may send old lines again at any time, so a replay and a ledger that goes back can give the same bytes. A block that has
- * been served therefore moves nothing, unless the input ends on it. If it is off the head's branch it is reported, since a report can only
+ * been served therefore moves nothing, unless a file ends on it. If it is off the head's branch it is reported, since a report can only
  * end in a refusal. No report is ever withdrawn: that would end other publishers' too. {@code PipeModel} checks these rules.
  *
  * @param first the block with which the branch of {@code last} began
@@ -87,9 +87,14 @@ public record StreamPosition(
         return kind == Kind.NEW && head != null && last.height() > head.height();
     }
 
-    /** Whether an input that ends here takes the fleet back to a left block. */
+    /** Whether a file that ends here takes the fleet back to a left block. */
     public boolean returnsAtEnd() {
         return kind == Kind.RETURN;
+    }
+
+    /** Whether a pipe that ends here may have lost its producer in a replay, so that its end must not move the head. */
+    public boolean mayBeCutReplay() {
+        return rests && (kind == Kind.RETURN || kind == Kind.STAGED);
     }
 
     /** What to tell a fleet with that view, or null. */

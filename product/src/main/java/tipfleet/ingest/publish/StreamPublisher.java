@@ -506,6 +506,20 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
+    /** Finishes the branch, unless a pipe ends on a rival that the fleet knows. That is reported and fails, unless another publisher has followed it. */
+    public void endInput() throws IOException, InterruptedException {
+        if (!mayPause || !position().mayBeCutReplay()) {
+            finishBranch();
+        } else if (position().seenIn(client.ledger()).mayBeCutReplay()) {
+            forks.reportNow(position());
+            BlockHeader last = position().last();
+            throw new IOException(
+                    ("the pipe ended on block %d:%s, which the fleet knows and does not follow, as a replay that is cut off"
+                                    + " would. Queries are refused if the head stays for 30 s. If the ledger is on that block, publish the input from a file")
+                            .formatted(last.height(), last.hash()));
+        }
+    }
+
     /** Posts the block that is held back as the last of its branch. With none, the input has ended, and a return to its last block is posted. */
     public void finishBranch() throws IOException, InterruptedException {
         boolean staysStaged = endsStaged && held == null;
