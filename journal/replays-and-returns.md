@@ -14,7 +14,7 @@
 The wrong guess behind the third and fourth was that a pipe which has moved the head no longer replays. A producer that reconnects does.
 
 **Decision.** `StreamPosition` is an immutable value: the stream's last block, and what that is to the fleet. A served block moves nothing and withdraws nothing.
-While a pipe stands off the head's branch it reports that, against whatever head there is. Only a new block, or the end of the input, moves the head.
+While a pipe stands off the head's branch it reports that, against whatever head there is. Only a new block, or the end of a file, moves the head.
 Left blocks are no longer held back as branches. Every report with `newest` now has `current`, so the feed needs no case for a left branch that has settled.
 
 | Option | Result |
@@ -22,7 +22,8 @@ Left blocks are no longer held back as branches. Every report with `newest` now 
 | Believe `"head": true` once the pipe has moved the head | The model moves the head back, with one publisher and one jump |
 | Bind a report to the head at which its line was read | A dead branch is served in silence, with two publishers |
 | Withdraw the pipe's own new fork where the input ends on the head | Built first. The model found an old file whose end has a dead head served again |
-| Follow no return even at the end of the input | Not built. `publish` could then never bring a return to a quiet ledger. It is [a limit](../docs/promises.md#limits) |
+| Believe the end of a pipe as that of a file | Built first, as in 0.8.0. A producer that was killed in a replay took a real fleet to a dead block, served or only staged |
+| Follow no return even at the end of a file | Not built. `publish` could then never bring a return to a quiet ledger. It is [a limit](../docs/promises.md#limits) |
 | Report a pipe that rests on an ancestor of the head | Not built. Every slow restart beside a quiet ledger would stop queries. It is a limit too |
 | Put the feed's rule for reports into `leavesHead` | Not done. A post with `current=true` that is only ahead of the head would count as a fork |
 
@@ -36,5 +37,5 @@ The code did not shrink: the six files that hold it went from 740 to 751 lines, 
 - A replay never moves the head back to a dead branch. No fork is split, except one with no `head` members that has outgrown the head.
 - The ledger's next block ends any refusal, and a pipe that is on the head disputes nothing.
 
-They hold in 1,194,285 states with one publisher and two jumps or restarts, and in 2,924,796 with two publishers and one. Each of nine planted bugs breaks the rule that it should.
+They hold in 1,202,812 states with one publisher and two jumps or restarts, and in 2,967,446 with two publishers and one. Each of ten planted bugs breaks the rule that it should.
 The model copies the order of `StreamPublisher`'s posts. It has no deep forks, settled blocks, lagging views or reporter's clock; `FeedNodeTest` has cases of those.
