@@ -59,6 +59,11 @@ public record Request(boolean batch, List<Entry> entries) {
 
     /** Never throws: whatever is wrong with the body comes back as a {@link Malformed} entry. */
     public static Request parse(byte[] body) {
+        Request plain = PlainCalls.parse(body);
+        return plain != null ? plain : parseAny(body);
+    }
+
+    static Request parseAny(byte[] body) {
         JsonNode json;
         try {
             json = JSON.readTree(body);
