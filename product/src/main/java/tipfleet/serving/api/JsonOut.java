@@ -23,7 +23,6 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class JsonOut {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final int LONG_DIGITS = 18;
     private static final long LONG_DIGITS_LIMIT = 1_000_000_000_000_000_000L;
     private static final int LARGEST_SPARE_BYTES = 8 << 20;
     private static final int LARGEST_KEPT_BYTES = 256 << 10;
@@ -115,15 +114,13 @@ public final class JsonOut {
     }
 
     public JsonOut quantity(Amount amount) {
-        String digits = amount.digits();
-        int split = digits.length() - LONG_DIGITS;
-        if (split > LONG_DIGITS) {
+        if (amount.limbCount() > 2) {
             return raw("\"0x").raw(amount.toBigInteger().toString(16)).raw("\"");
         }
         // Nearly every amount fits 128 bits, where BigInteger would take most of a transaction's time.
-        long upper = split > 0 ? Long.parseLong(digits, 0, split, 10) : 0;
+        long upper = amount.limb(1);
         long product = upper * LONG_DIGITS_LIMIT;
-        long low = product + Long.parseLong(digits, Math.max(0, split), digits.length(), 10);
+        long low = product + amount.limb(0);
         long carry = Long.compareUnsigned(low, product) < 0 ? 1 : 0;
         return quantity(Math.multiplyHigh(upper, LONG_DIGITS_LIMIT) + carry, low);
     }
