@@ -181,6 +181,7 @@ final class RouteCosts {
         kinds.get("receipt", "/v1/transactions/HASH/receipt");
         kinds.get("logs of a transaction", "/v1/transactions/HASH/logs");
         kinds.get("balance", "/v1/accounts/SENDER");
+        kinds.get("20 balances", "/v1/accounts?" + String.join("&", Collections.nCopies(20, "address=SENDER")));
         kinds.get("100 balances", "/v1/accounts?" + String.join("&", Collections.nCopies(100, "address=SENDER")));
         kinds.get("history, 1", "/v1/accounts/SENDER/transactions");
         kinds.get("history, 1, oldest first", "/v1/accounts/SENDER/transactions?order=asc");
@@ -316,7 +317,7 @@ final class RouteCosts {
             String call = call(method, params);
             rpc(method, "", params);
             add("`" + method + "`, WebSocket", true, call, filled -> ClientFrames.frame(ClientFrames.TEXT, filled));
-            for (int size : List.of(10, 100, 1_000)) {
+            for (int size : List.of(20, 100, 1_000)) {
                 post(
                         "`%s`, batch of %,d".formatted(method, size),
                         Collections.nCopies(size, call).toString());
