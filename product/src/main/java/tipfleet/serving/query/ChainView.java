@@ -27,7 +27,6 @@ import tipfleet.storage.search.HistoryUnavailableException;
 import tipfleet.storage.search.NeedSource;
 import tipfleet.storage.search.OverlappedReads;
 import tipfleet.storage.store.Snapshot;
-import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
@@ -262,12 +261,6 @@ public final class ChainView {
                 index < block.transactionCount()
                         ? snapshot.transactions(block, (int) index, 1).getFirst()
                         : null);
-    }
-
-    /** Makes these reads cheaper, if they come next. */
-    public void prefetch(List<? extends Read<?>> reads) {
-        Prefetcher ahead = new Prefetcher();
-        ahead.run(() -> reads.forEach(read -> read.prefetch(snapshot, ahead)));
     }
 
     public void prefetchMembers(long fromHeight, long toHeight) {

@@ -23,9 +23,6 @@ import tipfleet.serving.query.ChainView;
 import tipfleet.serving.query.OutOfTimeException;
 import tipfleet.serving.rpc.Request.Call;
 import tipfleet.serving.rpc.Request.Entry;
-import java.util.ArrayList;
-import java.util.Objects;
-import tipfleet.serving.query.Read;
 import tipfleet.serving.rpc.Request.Malformed;
 
 /** Answers {@code POST /rpc}. It keeps no state and has no settings, so two replicas cannot differ. */
@@ -34,35 +31,6 @@ public final class JsonRpc implements RpcHandler {
 
     /** For a later part which meets a transaction that is too large. */
     private static final Reply UNFINISHED = new Reply(Status.CONFLICT.code, true, new byte[0]);
-
-    /** What a longer batch brought into the processor's caches would be gone before its turn. */
-    private static final int MOST_PREFETCHED = 128;
-
-    /** An entry with its query, or with the error that it gets in its turn. */
-    private record Step(Entry entry, @Nullable RpcQuery<?> query, @Nullable RpcException error) {
-        static Step of(Entry entry, Function<Call, RpcQuery<?>> parser) {
-            try {
-                return switch (entry) {
-                    case Call call -> new Step(entry, parser.apply(call), null);
-                    case Malformed malformed -> new Step(entry, null, malformed.error());
-                };
-            } catch (RpcException e) {
-                return new Step(entry, null, e);
-            }
-        }
-
-        @Nullable
-        Read<?> read() {
-            return query == null ? null : query.read();
-        }
-
-        void writeTo(ResultWriter out) {
-            if (query == null) {
-                throw Objects.requireNonNull(error);
-            }
-            query.writeTo(out);
-        }
-    }
 
     @Override
     public Reply answer(byte[] body, Admitted admitted) {
@@ -125,23 +93,18 @@ public final class JsonRpc implements RpcHandler {
                 .filter(entry -> !entry.isNotification())
                 .toList();
         ResultWriter out = new ResultWriter(chain, replies.results, scan, entries.size() == 1);
-        List<Step> steps = new ArrayList<>(entries.size());
-        entries.forEach(entry -> steps.add(Step.of(entry, parser)));
-        if (steps.size() > 1 && steps.size() <= MOST_PREFETCHED) {
-            chain.prefetch(steps.stream().map(Step::read).filter(Objects::nonNull).toList());
-        }
         SpeculativeStep.each(
-                steps,
+                entries,
                 chain,
                 replies.results,
-                JsonRpc::speculate,
-                (step, speculation) -> {
-                    switch (step.entry()) {
+                (entry, step) -> speculate(entry, parser, step),
+                (entry, speculation) -> {
+                    switch (entry) {
                         case Malformed malformed -> replies.error(malformed.id(), malformed.error());
                         case Call call ->
                             replies.result(call, () -> {
                                 if (speculation == null || !speculation.tryAddTo(chain, replies.results, false)) {
-                                    step.writeTo(out);
+                                    parser.apply(call).writeTo(out);
                                 }
                             });
                     }
@@ -168,9 +131,11 @@ public final class JsonRpc implements RpcHandler {
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock && !provisional && !ranOut, bytes);
     }
 
-    private static void speculate(Step step, SpeculativeStep speculation) {
-        BlockScan scan = new BlockScan(speculation.chain, speculation.results, false, null);
-        step.writeTo(new ResultWriter(speculation.chain, speculation.results, scan, false));
+    private static void speculate(Entry entry, Function<Call, RpcQuery<?>> parser, SpeculativeStep speculation) {
+        if (entry instanceof Call call) {
+            BlockScan scan = new BlockScan(speculation.chain, speculation.results, false, null);
+            parser.apply(call).writeTo(new ResultWriter(speculation.chain, speculation.results, scan, false));
+        }
     }
 
     @Override
