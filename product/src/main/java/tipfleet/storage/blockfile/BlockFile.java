@@ -147,7 +147,7 @@ public final class BlockFile {
 
     /** The transaction at a position that an index gave. */
     public EncodedTransaction transaction(int position) throws IOException {
-        return EncodedTransaction.read(frames, position, info.sizeBytes() / Math.max(1, info.header().transactionCount()));
+        return EncodedTransaction.read(frames, position);
     }
 
     /** The transaction at a position that an index gave, decoded. */

@@ -15,8 +15,6 @@ public final class EncodedTransaction {
     /** Enough for most transactions to take one read. */
     private static final int USUAL_FRAME_BYTES = 512;
 
-    private static final int LONGEST_GUESS = 4096;
-
     private final int position;
     private final int frameBytes;
     private final int index;
@@ -38,12 +36,6 @@ public final class EncodedTransaction {
 
     static EncodedTransaction read(FrameReader frames, int position) throws IOException {
         return new EncodedTransaction(position, frames.read(position, USUAL_FRAME_BYTES));
-    }
-
-    /** The same, with a longer first read in a block of large transactions, such as those with receipts. */
-    static EncodedTransaction read(FrameReader frames, int position, long meanBytes) throws IOException {
-        int expected = meanBytes > 2 * USUAL_FRAME_BYTES ? (int) Math.min(meanBytes, LONGEST_GUESS) : USUAL_FRAME_BYTES;
-        return new EncodedTransaction(position, frames.read(position, expected));
     }
 
     /** Checks the bytes that were read from that position of that block's file, in either format. */

@@ -14,7 +14,7 @@ class PlainCallsTest {
     private static final String CALL =
             "{\"jsonrpc\":\"2.0\",\"id\":10,\"method\":\"eth_getBlockByNumber\",\"params\":[\"latest\",false]}";
 
-    private static final List<String> USUAL = List.of(
+    static final List<String> USUAL = List.of(
             CALL,
             "{\"method\":\"eth_chainId\",\"id\":\"a-1\",\"jsonrpc\":\"2.0\"}",
             "[" + CALL + "]",
@@ -22,8 +22,32 @@ class PlainCallsTest {
             "{\"params\":[999999999,true,\"\"],\"jsonrpc\":\"2.0\",\"id\":123456789,\"method\":\"\"}");
 
     private static final List<String> PIECES = List.of(
-            "", "\"", "\\", "\\u0041", ",", ":", "[", "]", "{", "}", " ", "\n", "\0", "\177", "\u00e9", "0", "9", "-",
-            ".5", "e1", "null", "true", "\"id\":1,", "\"method\":\"x\",", "\"params\":[],", "\"jsonrpc\":\"2.0\",");
+            "",
+            "\"",
+            "\\",
+            "\\u0041",
+            ",",
+            ":",
+            "[",
+            "]",
+            "{",
+            "}",
+            " ",
+            "\n",
+            "\0",
+            "\177",
+            "\u00e9",
+            "0",
+            "9",
+            "-",
+            ".5",
+            "e1",
+            "null",
+            "true",
+            "\"id\":1,",
+            "\"method\":\"x\",",
+            "\"params\":[],",
+            "\"jsonrpc\":\"2.0\",");
 
     @ParameterizedTest
     @FieldSource("USUAL")
