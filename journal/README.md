@@ -156,6 +156,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Tokens' names and amounts](tokens.md) | One query of the replicas, then contracts' calls at its block, and the answer names that query's tip. |
 | [One page from one block](one-page-from-one-block.md) | `at=` reads the tip's snapshot up to a height, so any replica can answer for the 16 newest blocks, whatever it has sealed. |
 | [Every route, in every way of asking](every-route.md) | Equal subscriptions share their turns, so a port takes as many WebSockets as connections. |
+| [Numbered pages, pages of events, and batches](slow-routes.md) | A replica remembers the outlines of a list's steps, so forty pages cost three times one large page. |
 | [Indexes for an explorer](explorer-indexes.md) | One entry for each key and block names the transactions that have a log or transfer, so a search costs about what its results do. |
 | [A block's own index of its logs](block-events.md) | The feed parses logs once and stores an exact index of their addresses and topics, so a busy block is searched as cheaply as a quiet one. |
 | [Refusing while the ledger is lost](lost-ledger-refusal.md) | The server that a client asks refuses, on a publisher's word. Replicas go on answering gateways. |
