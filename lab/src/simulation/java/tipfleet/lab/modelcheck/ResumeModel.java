@@ -19,12 +19,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         /** Each tip waits for its record, and each founder reads the newest. */
         ARCHIVE_ANSWERS,
         /** A tip may also start once every node has it. */
-        ARCHIVE_AWAY,
-        /**
-         * As when the archive answers, but blocks are registered, and a leader may read the newest record before it chooses one. It then writes
-         * first, and compares afterwards. To leave room for that, no node restarts.
-         */
-        READS_AHEAD
+        ARCHIVE_AWAY
     }
 
     enum Flaw {
@@ -46,17 +41,11 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         COPIES_A_SHORTER_LOG,
         /** A founder chooses between logs that have diverged, though a silent node may know which was served. */
         FOUNDS_ON_DIVERGED_LOGS,
-        NEEDS_NO_ARCHIVE_FOR_THEM,
-        /** A reading counts though other entries came between it and the choice. */
-        READ_AHEAD_OF_ANY_ENTRY,
-        /** It counts for the choice of a block below the head. */
-        READ_AHEAD_OF_ANY_CHOICE,
-        /** A leader that has read ahead does not read again beside its write. */
-        ONLY_READ_AHEAD
+        NEEDS_NO_ARCHIVE_FOR_THEM
     }
 
     /** The state after one entry. */
-    private record Entry(int term, int index, int head, int chosen, int started) {
+    private record Entry(int term, int index, int chosen, int started) {
         int position() {
             return term << 4 | index;
         }
@@ -69,21 +58,15 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         }
 
         int bits() {
-            return position() << 16 | head << 12 | chosen << 8 | started;
+            return position() << 16 | chosen << 8 | started;
         }
     }
 
     /**
      * @param holders of a leader, a bit for each node that has acknowledged its whole log
      * @param recorded of a leader, the tip of its last record, or 0
-     * @param recordedAt that record's position
-     * @param readAt its log's length when it last read ahead and found that record the newest, or 0
      */
-    private record Node(int term, List<Entry> log, int applied, int holders, int recorded, int recordedAt, int readAt) {
-        static Node following(int term, List<Entry> log, int applied) {
-            return new Node(term, log, applied, 0, 0, 0, 0);
-        }
-
+    private record Node(int term, List<Entry> log, int applied, int holders, int recorded) {
         boolean leads() {
             return holders != 0;
         }
@@ -101,34 +84,28 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
                     .anyMatch(length -> !log.subList(0, length).equals(other.log.subList(0, length)));
         }
 
-        Node appending(int self, int newTerm, int head, int chosen, int started) {
+        Node appending(int self, int newTerm, int chosen, int started) {
             List<Entry> longer = new ArrayList<>(log);
-            longer.add(new Entry(newTerm, log.size(), head, chosen, started));
-            return newTerm == term
-                    ? new Node(term, longer, applied, 1 << self, recorded, recordedAt, readAt)
-                    : new Node(newTerm, longer, applied, 1 << self, 0, 0, 0);
+            longer.add(new Entry(newTerm, log.size(), chosen, started));
+            return new Node(newTerm, longer, applied, 1 << self, newTerm == term ? recorded : 0);
         }
 
         long bits() {
             return log.stream()
                     .mapToLong(Entry::bits)
-                    .reduce(
-                            StateExplorer.mix(term, applied, holders, recorded, recordedAt, readAt),
-                            StateExplorer::mix);
+                    .reduce(StateExplorer.mix(term, applied, holders, recorded), StateExplorer::mix);
         }
     }
 
     private static final int BLOCKS = 2;
+    private static final int TERMS = 2;
     private static final List<Integer> ALL = List.of(0, 1, 2);
-    private static final Entry FIRST = new Entry(1, 0, 1, 1, 1);
+    private static final Entry FIRST = new Entry(1, 0, 1, 1);
 
     private final Faults faults;
     private final Flaw flaw;
-    private final int terms;
     private List<Node> nodes = ALL.stream()
-            .map(seat -> seat == 0
-                    ? new Node(1, List.of(FIRST), 1, 0b111, 1, FIRST.position(), 0)
-                    : Node.following(1, List.of(FIRST), 1))
+            .map(seat -> new Node(1, List.of(FIRST), 1, seat == 0 ? 0b111 : 0, seat == 0 ? 1 : 0))
             .toList();
     private Entry record = FIRST;
     private Optional<Node> snapshot = Optional.empty();
@@ -137,8 +114,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
     private int blocks;
     private int served = 1;
 
-    ResumeModel(Faults faults, Flaw flaw, int terms) {
-        this.terms = terms;
+    ResumeModel(Faults faults, Flaw flaw) {
         this.faults = faults;
         this.flaw = flaw;
     }
@@ -151,8 +127,6 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
                 elect(seat, peer, next);
                 if (node.leads()) {
                     replicate(seat, peer, next);
-                }
-                if (node.leads() && faults != Faults.READS_AHEAD) {
                     rejoin(seat, peer, next);
                 }
             }
@@ -179,16 +153,15 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         Node node = nodes.get(seat);
         Node voter = nodes.get(peer);
         int term = Math.max(node.term(), voter.term()) + 1;
-        if (term <= terms && node.last().position() >= voter.last().position()) {
+        if (term <= TERMS && node.last().position() >= voter.last().position()) {
             ResumeModel s = with(
                             seat,
                             node.appending(
                                     seat,
                                     term,
-                                    node.last().head(),
                                     node.last().chosen(),
                                     node.last().started()))
-                    .with(peer, Node.following(term, voter.log(), voter.applied()));
+                    .with(peer, new Node(term, voter.log(), voter.applied(), 0, 0));
             next.accept(peer + " elects " + seat + " in term " + term, s);
         }
     }
@@ -219,7 +192,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         int applied = Math.min(log.size(), Math.max(follower.applied(), leader.applied()));
         next.accept(
                 seat + " replicates to " + peer,
-                with(peer, Node.following(leader.term(), log, applied))
+                with(peer, new Node(leader.term(), log, applied, 0, 0))
                         .with(
                                 seat,
                                 new Node(
@@ -227,9 +200,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
                                         leader.log(),
                                         length,
                                         leader.holders() | 1 << peer,
-                                        leader.recorded(),
-                                        leader.recordedAt(),
-                                        leader.readAt())));
+                                        leader.recorded())));
     }
 
     private void rejoin(int seat, int peer, BiConsumer<String, ResumeModel> next) {
@@ -245,7 +216,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
                 && othersThan(peer).stream().allMatch(other -> nodes.get(other).term() <= leader.term())) {
             next.accept(
                     peer + " restarts, and copies the log of " + seat,
-                    with(peer, Node.following(leader.term(), leader.log(), 1)));
+                    with(peer, new Node(leader.term(), leader.log(), 1, 0, 0)));
         }
     }
 
@@ -257,73 +228,23 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         boolean behind = state.lacks(record.chosen())
                 || (record.position() > state.position() && flaw != Flaw.POSITION_NOT_COMPARED);
         if (leader.recorded() != state.chosen() && !(compares && behind)) {
-            next.accept(seat + " records " + name(state.chosen()), written(seat, state.chosen()));
-        }
-        if (leader.recorded() != state.chosen() && hasReadAhead(leader)) {
-            // The write may have replaced the record that the reading beside it would have found.
-            boolean finds = behind && record.position() != state.position() && flaw != Flaw.ONLY_READ_AHEAD;
-            next.accept(
-                    seat + " records " + name(state.chosen()) + " at once" + (finds ? ", and finds it is behind" : ""),
-                    written(seat, finds ? leader.recorded() : state.chosen()));
+            ResumeModel s = with(
+                    seat, new Node(leader.term(), leader.log(), leader.applied(), leader.holders(), state.chosen()));
+            s.record = state.position() >= record.position() ? state : record;
+            next.accept(seat + " records " + name(state.chosen()), s);
         }
         boolean safe =
-                leader.recorded() == state.chosen() || (faults == Faults.ARCHIVE_AWAY && leader.holders() == 0b111);
+                leader.recorded() == state.chosen() || (faults != Faults.ARCHIVE_ANSWERS && leader.holders() == 0b111);
         if (state.started() != state.chosen() && safe) {
             next.accept(
                     seat + " starts " + name(state.chosen()),
-                    with(seat, leader.appending(seat, leader.term(), state.head(), state.chosen(), state.chosen())));
-        } else if (state.started() == state.chosen() && faults == Faults.READS_AHEAD) {
-            registerOrChoose(seat, next);
+                    with(seat, leader.appending(seat, leader.term(), state.chosen(), state.chosen())));
         } else if (state.started() == state.chosen() && blocks < BLOCKS) {
             int tip = state.chosen() | 2 << blocks;
-            ResumeModel s = with(seat, leader.appending(seat, leader.term(), tip, tip, state.started()));
+            ResumeModel s = with(seat, leader.appending(seat, leader.term(), tip, state.started()));
             s.blocks++;
             next.accept(seat + " chooses " + name(tip), s);
         }
-    }
-
-    private void registerOrChoose(int seat, BiConsumer<String, ResumeModel> next) {
-        Node leader = nodes.get(seat);
-        Entry state = leader.last();
-        for (int parent : blocks < BLOCKS ? List.of(state.head(), state.chosen()) : List.<Integer>of()) {
-            int head = parent | 2 << blocks;
-            ResumeModel s = with(seat, leader.appending(seat, leader.term(), head, state.chosen(), state.started()));
-            s.blocks++;
-            next.accept(seat + " registers " + name(head) + " on " + name(parent), s);
-        }
-        for (int tip = state.head(); tip > state.chosen(); tip -= Integer.highestOneBit(tip)) {
-            next.accept(
-                    seat + " chooses " + name(tip),
-                    with(seat, leader.appending(seat, leader.term(), state.head(), tip, state.started())));
-        }
-        if (state.head() != state.chosen() && leader.recordedAt() == record.position()) {
-            Node reader = new Node(
-                    leader.term(),
-                    leader.log(),
-                    leader.applied(),
-                    leader.holders(),
-                    leader.recorded(),
-                    leader.recordedAt(),
-                    leader.log().size());
-            next.accept(seat + " reads ahead, and finds its own record", with(seat, reader));
-        }
-    }
-
-    private boolean hasReadAhead(Node leader) {
-        return leader.readAt() != 0
-                && (leader.readAt() == leader.last().index() || flaw == Flaw.READ_AHEAD_OF_ANY_ENTRY)
-                && (leader.last().chosen() == leader.last().head() || flaw == Flaw.READ_AHEAD_OF_ANY_CHOICE);
-    }
-
-    /** The leader's state lands in the archive, and it takes that tip for recorded. */
-    private ResumeModel written(int seat, int tip) {
-        Node leader = nodes.get(seat);
-        Entry state = leader.last();
-        int position = faults == Faults.READS_AHEAD ? state.position() : 0;
-        ResumeModel s =
-                with(seat, new Node(leader.term(), leader.log(), leader.applied(), leader.holders(), tip, position, 0));
-        s.record = state.position() >= record.position() ? state : record;
-        return s;
     }
 
     @Override
@@ -338,7 +259,7 @@ final class ResumeModel implements StateExplorer.State<ResumeModel>, Cloneable {
         }
         boolean agree = nodes.stream().noneMatch(node -> nodes.stream().anyMatch(node::hasDivergedFrom));
         return Optional.of("a founding without the archive would lose a tip")
-                .filter(_ -> faults == Faults.ARCHIVE_AWAY
+                .filter(_ -> faults != Faults.ARCHIVE_ANSWERS
                         && (agree || flaw == Flaw.NEEDS_NO_ARCHIVE_FOR_THEM)
                         && loses(ALL, FIRST));
     }

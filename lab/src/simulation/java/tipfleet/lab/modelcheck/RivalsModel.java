@@ -15,9 +15,6 @@ import java.util.stream.Stream;
  * covers any number of twins. A founder may hear any generation's log, or none. No tip that has been served since the last
  * restore may be missing from the seed of any later founding. A generation that starts no tip looks at the archive now and
  * then, and must end at its first look after a later one has recorded and served a tip.
- *
- * <p>A leader may list the claims before its record lands, if it lands soon and every node has synced the choice. A founder outwaits such
- * a record. With few twins that needs no clock, so there the founder does not wait.
  */
 @SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
@@ -37,10 +34,6 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         /** A leader never lists the claims. */
         NO_FENCE,
         FENCE_BEFORE_RECORD,
-        /** A founder lists the records as soon as its claim has landed. */
-        NO_WAIT_AFTER_CLAIM,
-        /** A leader lists the claims early though a node lacks the choice. */
-        EARLY_FENCE_ON_A_MAJORITY,
         /** A leader looks for a later generation's record, and not for its claim. */
         FENCE_BY_RECORDS,
         LIST_BEFORE_CLAIM,
@@ -59,7 +52,6 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         CLAIMING,
         LISTING,
         RECORDING,
-        FENCED_EARLY,
         FENCING,
         STARTING,
         SERVING,
@@ -88,10 +80,6 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
     private record Generation(int number, Phase phase, Log log, Log everywhere, boolean whole, int served) {
         Generation having(int tip) {
             return new Generation(number, phase, log, everywhere, whole, tip);
-        }
-
-        Generation synced(Phase next) {
-            return new Generation(number, next, log, whole ? log : everywhere, whole, served);
         }
 
         Generation in(Phase next, Log now) {
@@ -209,10 +197,7 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             }
             case LISTING -> {
                 Log newest = flaw == Flaw.LIST_BEFORE_CLAIM ? log : log.newer(archive.record());
-                boolean waits = faults != Faults.FEW_TWINS
-                        && flaw != Flaw.NO_WAIT_AFTER_CLAIM
-                        && generations.stream().anyMatch(other -> other.phase() == Phase.FENCED_EARLY);
-                if (!waits && Math.max(highestRival(g), newest.generation()) < own.number()) {
+                if (Math.max(highestRival(g), newest.generation()) < own.number()) {
                     seed(log, own.served(), newest)
                             .ifPresent(seed -> next.accept(
                                     name + " is founded on " + tip(seed.tip()),
@@ -223,16 +208,6 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                 RivalsModel s = with(g, own.in(fenceFirst ? Phase.STARTING : Phase.FENCING, log));
                 s.archive = new Archive(archive.claims(), archive.record().newer(log));
                 next.accept(name + " records " + tip(log.tip()), s);
-                boolean synced = faults != Faults.FEW_TWINS || own.whole() || flaw == Flaw.EARLY_FENCE_ON_A_MAJORITY;
-                if (synced && !fenceFirst && highestRival(g) <= own.number()) {
-                    next.accept(name + " finds no rival before its record", with(g, own.synced(Phase.FENCED_EARLY)));
-                }
-            }
-            case FENCED_EARLY -> {
-                RivalsModel s = with(g, own.in(Phase.STARTING, log));
-                s.archive = new Archive(archive.claims(), archive.record().newer(log));
-                next.accept(name + " records " + tip(log.tip()) + " in time", s);
-                next.accept(name + "'s record is late", with(g, own.in(Phase.RECORDING, log)));
             }
             case FENCING -> {
                 int rival = flaw == Flaw.FENCE_BY_RECORDS ? archive.record().generation() : highestRival(g);
@@ -261,7 +236,9 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                     name + " serves " + tip(log.tip()) + " without the archive",
                     with(g, own.in(Phase.SERVING, log).having(log.tip())));
         } else if (waiting && faults == Faults.FEW_TWINS && (own.whole() || flaw == Flaw.UNRECORDED_ON_A_MAJORITY)) {
-            next.accept(name + " serves " + tip(log.tip()) + " without the archive", serve(g, own.synced(own.phase())));
+            Generation synced = new Generation(
+                    own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole(), 0);
+            next.accept(name + " serves " + tip(log.tip()) + " without the archive", serve(g, synced));
         }
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -31,7 +29,6 @@ import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
-import tipfleet.runtime.os.Parallel;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
@@ -64,7 +61,6 @@ public final class ArchiveRecords implements RecoveryArchive {
     private final AtomicLong writes = new AtomicLong();
     private final AtomicBoolean collecting = new AtomicBoolean();
     private volatile String lastWrittenKey = "";
-    private volatile int lastLevel;
     private volatile List<String> lastClaims = List.of();
 
     /** A record with its object. */
@@ -157,25 +153,13 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     @Override
-    public CompletableFuture<OptionalInt> writeRecordUnless(
-            Checkpoint record, Predicate<Checkpoint> forbids, Shortcuts shortcuts) {
-        return call(() -> putWithPages(record, forbids, shortcuts)).thenApply(highestClaim -> {
+    public CompletableFuture<OptionalInt> writeRecordUnless(Checkpoint record, Predicate<Checkpoint> forbids) {
+        return call(() -> putWithPages(record, forbids)).thenApply(highestClaim -> {
             if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0 && collecting.compareAndSet(false, true)) {
                 blocking.execute(this::collect);
             }
             return highestClaim;
         });
-    }
-
-    @Override
-    public CompletableFuture<Boolean> readAhead(LogPosition expected) {
-        return call(() -> hedged.at(lastLevel)
-                        .holds(
-                                store -> RecoveryKeys.RECORDS
-                                        .newest(store, 1, TIMEOUT)
-                                        .contains(key(expected)),
-                                TIMEOUT))
-                .exceptionally(_ -> false);
     }
 
     @Override
@@ -244,48 +228,29 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     /** A generation that has been outbid writes no pages, since its successor may have other entries. */
-    private OptionalInt putWithPages(Checkpoint record, Predicate<Checkpoint> forbids, Shortcuts shortcuts)
-            throws IOException {
+    private OptionalInt putWithPages(Checkpoint record, Predicate<Checkpoint> forbids) throws IOException {
         String key = key(record.position());
         Chain chain = chainOf(record);
         byte[] content = ChecksummedFrames.frame(formatName(chain.level()), CODEC.encode(record));
-        CompletableFuture<List<String>> earlyClaims =
-                pager.isDue(record.position(), chain) ? null : Parallel.start(key, _ -> newestClaims());
         if (!hedged.at(chain.level())
                 .putIf(
                         key,
                         content,
-                        store -> newestOfAnother(store, shortcuts.readAhead(), key)
-                                .filter(forbids)
-                                .isEmpty(),
-                        shortcuts.readAhead(),
+                        store -> newestOfAnother(store).filter(forbids).isEmpty(),
                         TIMEOUT)) {
             return OptionalInt.empty();
         }
         lastWrittenKey = key;
-        lastLevel = chain.level();
-        int highestClaim = highestRival(
-                earlyClaims != null && shortcuts.everyNodeHasIt().getAsBoolean()
-                        ? Parallel.await(earlyClaims)
-                        : newestClaims(),
-                null);
+        int highestClaim = highestRival(newestClaims(), null);
         if (highestClaim <= record.position().generation()) {
             pager.writePagesOf(record.position(), chain);
         }
         return OptionalInt.of(highestClaim);
     }
 
-    /**
-     * The newest record, unless it is this node's last or is damaged. So a leader that goes on needs only the listing.
-     *
-     * @param own the record that is being written. After a reading ahead, it may overtake the listing
-     */
-    private Optional<Checkpoint> newestOfAnother(ObjectStore store, Future<Boolean> readAhead, String own)
-            throws IOException {
-        List<String> newest = new ArrayList<>(RecoveryKeys.RECORDS.newest(store, 2, TIMEOUT));
-        if (Parallel.await(readAhead)) {
-            newest.remove(own);
-        }
+    /** The newest record, unless it is this node's last or is damaged. So a leader that goes on needs only the listing. */
+    private Optional<Checkpoint> newestOfAnother(ObjectStore store) throws IOException {
+        List<String> newest = RecoveryKeys.RECORDS.newest(store, 1, TIMEOUT);
         return newest.isEmpty() || newest.getFirst().equals(lastWrittenKey)
                 ? Optional.empty()
                 : read(store, newest.getFirst()).map(Stored::record);

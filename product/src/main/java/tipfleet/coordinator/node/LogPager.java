@@ -19,11 +19,6 @@ final class LogPager {
         this.archive = archive;
     }
 
-    /** Whether that record may complete a page that has not been written. */
-    boolean isDue(LogPosition at, Chain chain) {
-        return !paged.equals(after(at, chain));
-    }
-
     /** The record must be in the archive, so that no page there has an entry which a later seed could lack. */
     void writePagesOf(LogPosition at, Chain chain) throws IOException {
         Paged before = paged;
@@ -32,10 +27,6 @@ final class LogPager {
                 .write(chain.recentSettled().stream()
                         .filter(entry -> entry.sequence() >= done)
                         .toList());
-        paged = after(at, chain);
-    }
-
-    private static Paged after(LogPosition at, Chain chain) {
-        return new Paged(at.generation(), at.term(), LogPage.start(chain.settledCount()));
+        paged = new Paged(at.generation(), at.term(), LogPage.start(chain.settledCount()));
     }
 }

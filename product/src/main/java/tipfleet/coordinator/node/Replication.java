@@ -12,7 +12,6 @@ import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.ReplicaChain;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
@@ -101,15 +100,6 @@ public final class Replication {
         @Override
         public Bytes snapshot() {
             return StateEncoding.encode(state.snapshot());
-        }
-
-        @Override
-        public @Nullable Head head() {
-            Chain chain = state.chain();
-            Registered head = chain.head();
-            return head == null || chain.rewind() != null
-                    ? null
-                    : new Head(head.hash(), head.order() == chain.tipOrder());
         }
 
         @Override

@@ -298,9 +298,6 @@ final class Consensus implements Transport, StateMachine {
 
     private void appliedUpTo(long index) {
         applied = log.at(index);
-        if (records != null) {
-            records.applied(index);
-        }
         if (awaited != null && !awaited.isAfter(applied)) {
             awaited = null;
             machine.caughtUp(generation.number());
@@ -310,18 +307,14 @@ final class Consensus implements Transport, StateMachine {
     private void lead() {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, log, listener::failed);
-        StateRecorder recorder = new StateRecorder(
+        records = new StateRecorder(
                 member,
                 generation,
                 inheritedCheck,
                 this::committed,
                 number -> listener.recordWritten(term, number),
                 successor);
-        records = recorder;
-        syncs = new SyncCounter(group, number -> {
-            recorder.syncedEverywhere(number);
-            listener.syncedEverywhere(term, number);
-        });
+        syncs = new SyncCounter(group, number -> listener.syncedEverywhere(term, number));
         listener.elected(term);
     }
 

@@ -20,7 +20,6 @@ import tipfleet.coordinator.raft.PeerMessage.Stopped;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.protocol.StartNumbers;
-import tipfleet.protocol.Timing;
 
 /**
  * One attempt to found a generation. Owned by the log's thread.
@@ -43,9 +42,6 @@ import tipfleet.protocol.Timing;
 final class Founding {
     static final long GATHER_NANOS = SECONDS.toNanos(2);
     static final long ARCHIVE_PATIENCE_NANOS = SECONDS.toNanos(10);
-
-    /** From the claim to the listing at least, so that the record of a leader that just missed the claim has landed or is late. */
-    static final long CLAIM_NANOS = 2 * Timing.RECORD_PATIENCE;
 
     private static final long MAJORITY_PATIENCE_NANOS = SECONDS.toNanos(4);
 
@@ -96,7 +92,6 @@ final class Founding {
     private boolean contradicted;
 
     private boolean claimStored;
-    private long claimStoredNanos;
     private int highestRival;
     private boolean archiveBusy;
     private long archiveRetryAtNanos;
@@ -376,7 +371,7 @@ final class Founding {
         if (unsure.isPresent()) {
             call(archive().hasClaim(unsure.get()), found -> lookedForClaim(unsure.get(), found));
         } else if (claimStored) {
-            if (gathered && listing == null && now - claimStoredNanos >= CLAIM_NANOS) {
+            if (gathered && listing == null) {
                 call(archive().list(generation, candidates.newestLogOrRecord().position()), this::listed);
             }
         } else if (!looked) {
@@ -438,7 +433,6 @@ final class Founding {
     private void claimWritten(int rival) {
         highestRival = rival;
         claimStored = true;
-        claimStoredNanos = member.nanos();
         archiveReplied(null);
     }
 

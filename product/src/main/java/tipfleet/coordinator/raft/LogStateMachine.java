@@ -1,24 +1,15 @@
 package tipfleet.coordinator.raft;
 
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 
 /** The state that the log replicates, and whether it is current. Called on the log's thread. */
 public interface LogStateMachine {
-    /** The ledger's newest block, and whether it has been chosen as the tip. */
-    record Head(Hash block, boolean isChosen) {}
-
     /** Applies the next committed command. */
     void apply(Bytes command);
 
     /** Returns the state after every command applied so far. */
     Bytes snapshot();
-
-    /** Null unless the next tip can only be the head or one of its ancestors. */
-    @Nullable
-    Head head();
 
     /** Replaces the state with a snapshot, which may be another member's, and after a founding may be older. */
     void restore(Bytes snapshot);

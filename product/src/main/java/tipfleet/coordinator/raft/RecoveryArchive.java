@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +24,6 @@ public interface RecoveryArchive {
      * @param replicasChains the newest chains of the replicas that have answered
      */
     record Founder(boolean restoring, List<ReplicaChain> replicasChains) {}
-
-    /**
-     * What lets a record's requests run side by side. {@link EarlyReading} and {@link StateRecorder} say why that is safe.
-     *
-     * @param readAhead if it gives true, the record is stored without waiting for the newest to be read
-     * @param everyNodeHasIt asked on any thread when the record has been stored. If so, the claims need not be listed again
-     */
-    record Shortcuts(CompletableFuture<Boolean> readAhead, BooleanSupplier everyNodeHasIt) {
-        public static final Shortcuts NONE = new Shortcuts(CompletableFuture.completedFuture(false), () -> false);
-    }
 
     /** Passes over damaged records, so it need not have the last tip. */
     CompletableFuture<Optional<Checkpoint>> newestSoundRecord();
@@ -59,19 +48,15 @@ public interface RecoveryArchive {
      * lists the records. So either it finds this record, or this call finds its claim.
      */
     default CompletableFuture<Integer> writeRecord(Checkpoint record) {
-        return writeRecordUnless(record, _ -> false, Shortcuts.NONE).thenApply(OptionalInt::orElseThrow);
+        return writeRecordUnless(record, _ -> false).thenApply(OptionalInt::orElseThrow);
     }
 
     /**
-     * The same, but first reads the newest record. If that is sound and the test is true of it, it gives nothing, and stores nothing unless it has read ahead.
+     * The same, but first reads the newest record. If that is sound and the test is true of it, it stores nothing and gives nothing.
      *
      * @param forbids runs on any thread, and need not be asked about this member's own last record
      */
-    CompletableFuture<OptionalInt> writeRecordUnless(
-            Checkpoint record, Predicate<Checkpoint> forbids, Shortcuts shortcuts);
-
-    /** Whether the archive is the fleet's, and its newest record has that position. It never fails. */
-    CompletableFuture<Boolean> readAhead(LogPosition expected);
+    CompletableFuture<OptionalInt> writeRecordUnless(Checkpoint record, Predicate<Checkpoint> forbids);
 
     /** Sees every write that finished before this call. */
     CompletableFuture<Listing> list(Generation ownClaim, LogPosition have);

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Candidates.Offer;
-import tipfleet.coordinator.raft.RecoveryArchive.Shortcuts;
-import tipfleet.protocol.Timing;
 
 /**
  * Writes one leader's records to the archive. Owned by the log's thread.
@@ -21,8 +19,6 @@ import tipfleet.protocol.Timing;
  *
  * <p>A record counts only if the archive has no higher claim. Say B and C are replaced, and their old hosts boot and found
  * generation 3 while generation 2 runs on. Every later record of 2 ranks below those of 3, so the next founding would lose it.
- * The claims are listed beside the write, and again after it unless it was quick and every node has synced its state. A founder then stops
- * one of those nodes, or else its {@linkplain Founding#CLAIM_NANOS wait} outlasts the write.
  *
  * <p>A generation may have been founded without the archive, and so know nothing of a restore or of replaced nodes. So before its first
  * record, and after a failure, the leader <em>checks</em>: it stores the claim and reads the newest record, as a founder does. A record of its
@@ -52,8 +48,6 @@ final class StateRecorder {
     private final Supplier<Checkpoint> committed;
     private final LongConsumer onWritten;
     private final Successor successor;
-    private final EarlyReading ahead;
-    private volatile long syncedEverywhere;
     private long wanted;
     private long written;
     private LogPosition writtenAt = LogPosition.START;
@@ -82,19 +76,6 @@ final class StateRecorder {
         this.thread = member.host().logThread();
         this.committed = committed;
         this.onWritten = onWritten;
-        ahead = new EarlyReading(
-                member.machine()::head,
-                archive,
-                thread,
-                () -> Optional.of(writtenAt).filter(_ -> written > 0 && !busy && !stopped));
-    }
-
-    void applied(long index) {
-        ahead.applied(index);
-    }
-
-    void syncedEverywhere(long number) {
-        syncedEverywhere = number;
     }
 
     /** Numbers count up from 1. */
@@ -211,11 +192,8 @@ final class StateRecorder {
         checked = true;
         long number = wanted;
         Checkpoint record = committed.get().recordedAt(member.host().addresses().get());
-        long lateAtNanos = member.nanos() + Timing.RECORD_PATIENCE;
-        Shortcuts shortcuts =
-                new Shortcuts(ahead.take(), () -> syncedEverywhere >= number && member.nanos() < lateAtNanos);
         ArchiveCall.then(
-                archive.writeRecordUnless(record, newest -> isBehind(record, newest), shortcuts),
+                archive.writeRecordUnless(record, newest -> isBehind(record, newest)),
                 thread,
                 outcome -> outcome.ifPresentOrElse(highestClaim -> stored(record, number, highestClaim), this::behind),
                 this::failed);

@@ -2,7 +2,6 @@ package tipfleet.coordinator.raft;
 
 /** One thread and its clock. Tasks that are due at once run in the order given. */
 public interface TaskThread {
-    /** Safe for any thread. */
     long nanos();
 
     void schedule(Runnable task, long delayNanos);

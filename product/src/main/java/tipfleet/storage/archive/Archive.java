@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -153,31 +152,20 @@ public final class Archive implements ObjectStore {
     }
 
     /**
-     * Writes the object if the condition {@link #holds}, and returns whether it does. The two are not atomic.
-     *
-     * @param justChecked if it gives true, a bucket is written during the test, and so gets the object whatever that finds
+     * Writes the object if the condition holds, and returns whether it did. The two are not atomic. The condition reads the store
+     * while the marker is read, so its first request costs no time.
      */
-    public boolean putIf(
-            String key,
-            byte[] content,
-            Parallel.Call<ObjectStore, Boolean> condition,
-            Future<Boolean> justChecked,
-            Duration timeout)
+    public boolean putIf(String key, byte[] content, Parallel.Call<ObjectStore, Boolean> condition, Duration timeout)
             throws IOException {
         Deadline deadline = Deadline.after(timeout);
-        CompletableFuture<Boolean> holds = Parallel.start(condition, each -> holds(each, deadline.left()));
-        if ((Parallel.await(justChecked) && !store.mayComeAndGo()) || Parallel.await(holds)) {
-            store.put(key, content, deadline.left());
-            confirmWrite(deadline);
-        }
-        return Parallel.await(holds);
-    }
-
-    /** Tests the condition while it reads the marker. */
-    public boolean holds(Parallel.Call<ObjectStore, Boolean> condition, Duration timeout) throws IOException {
         CompletableFuture<Boolean> holds = Parallel.start(store.mayComeAndGo() ? this : store, condition);
-        check(timeout);
-        return Parallel.await(holds);
+        check(deadline.left());
+        if (!Parallel.await(holds)) {
+            return false;
+        }
+        store.put(key, content, deadline.left());
+        confirmWrite(deadline);
+        return true;
     }
 
     @Override

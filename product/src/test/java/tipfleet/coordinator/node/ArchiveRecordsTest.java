@@ -3,7 +3,6 @@ package tipfleet.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -16,9 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,7 +33,6 @@ import tipfleet.coordinator.raft.Lineage.Point;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
-import tipfleet.coordinator.raft.RecoveryArchive.Shortcuts;
 import tipfleet.coordinator.raft.ReplicaChain;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.BlockInfo;
@@ -212,83 +208,6 @@ class ArchiveRecordsTest {
         assertThatThrownBy(() -> leader.writeRecord(record).join()).hasMessageContaining("has no marker");
     }
 
-    @Test
-    void withBothShortcutsARecordsFourRequestsRunSideBySide() {
-        AtomicBoolean meeting = new AtomicBoolean();
-        Set<String> asked = ConcurrentHashMap.newKeySet();
-        CountDownLatch together = new CountDownLatch(4);
-        ArchiveRecords leader = watched(request -> {
-            if (meeting.get()) {
-                if (asked.add(request)) {
-                    together.countDown();
-                }
-                together.await();
-            }
-        });
-        leader.writeClaim(OWN).join();
-        Checkpoint last = record(OWN.number(), 2, 2);
-        leader.writeRecord(last).join();
-        Shortcuts both = new Shortcuts(leader.readAhead(last.position()), () -> true);
-        assertThat(both.readAhead().join()).isTrue();
-
-        meeting.set(true);
-
-        assertThat(leader.writeRecordUnless(record(OWN.number(), 2, 3), _ -> true, both))
-                .succeedsWithin(Duration.ofMinutes(1))
-                .isEqualTo(OptionalInt.of(OWN.number()));
-    }
-
-    @Test
-    void aReadingAheadIsClearOnlyInTheFleetsArchiveWithTheExpectedRecordNewest() throws IOException {
-        LogPosition older = write(1, 2, 3).position();
-        LogPosition newest = write(1, 2, 4).position();
-
-        assertThat(records.readAhead(older).join()).isFalse();
-        assertThat(records.readAhead(newest).join()).isTrue();
-        store.delete(ArchiveKeys.MARKER, TIMEOUT);
-        assertThat(records.readAhead(newest).join()).isFalse();
-    }
-
-    @Test
-    void aRecordThatOvertakesTheListingBesideItStillMeetsTheOneBefore() {
-        CountDownLatch landed = new CountDownLatch(1);
-        Checkpoint others = write(1, 2, 3);
-        Checkpoint own = record(1, 2, 4);
-        ArchiveRecords leader = watched(request -> {
-            if (request.equals("list " + ArchiveKeys.RECORDS)) {
-                landed.await();
-            }
-        });
-
-        var outcome = leader.writeRecordUnless(
-                own, others::equals, new Shortcuts(CompletableFuture.completedFuture(true), () -> true));
-        await().until(() -> records.newestSoundRecord().join().equals(Optional.of(own)));
-        landed.countDown();
-
-        assertThat(outcome.join()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 0", "true, 64"})
-    void theClaimsAreListedAfterTheWriteIfANodeLacksItOrItCompletesAPage(boolean everyNodeHasIt, int blocks) {
-        ArchiveRecords leader = watched(request -> {
-            if (request.equals("put " + ArchiveKeys.record(OWN.number(), 2, 3))) {
-                records.writeClaim(new Generation(9, 1)).join();
-            }
-        });
-        leader.writeClaim(OWN).join();
-        leader.writeRecord(record(OWN.number(), 2, 2)).join();
-        BlockInfo tip = ledger.serve(ledger.add(null));
-        for (int i = 0; i < blocks; i++) {
-            tip = ledger.serve(ledger.add(tip));
-        }
-
-        Shortcuts shortcuts = new Shortcuts(Shortcuts.NONE.readAhead(), () -> everyNodeHasIt);
-        assertThat(leader.writeRecordUnless(record(OWN.number(), 2, 3), _ -> false, shortcuts)
-                        .join())
-                .hasValue(9);
-    }
-
     /** The watcher runs before each request, and is given its method and key. */
     private ArchiveRecords watched(ThrowingConsumer<String> watcher) {
         InvocationHandler forwarding = (_, method, arguments) -> {
@@ -439,15 +358,13 @@ class ArchiveRecordsTest {
         Checkpoint others = record(1, 1, 5);
         new ArchiveRecords(archive, Runnable::run).writeRecord(others).join();
 
-        assertThat(records.writeRecordUnless(record(1, 2, 3), others::equals, Shortcuts.NONE)
-                        .join())
+        assertThat(records.writeRecordUnless(record(1, 2, 3), others::equals).join())
                 .isEmpty();
         assertThat(records.newestSoundRecord().join()).contains(others);
 
         write(1, 2, 6);
         Checkpoint next = new Checkpoint(new LogPosition(1, 2, 7), others.state(), Map.of("c0", "c0.example:7100"));
-        assertThat(records.writeRecordUnless(next, _ -> true, Shortcuts.NONE).join())
-                .isPresent();
+        assertThat(records.writeRecordUnless(next, _ -> true).join()).isPresent();
         assertThat(records.newestSoundRecord().join()).contains(next);
     }
 

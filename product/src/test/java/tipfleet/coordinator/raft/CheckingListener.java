@@ -131,11 +131,6 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     }
 
     @Override
-    public Head head() {
-        return null;
-    }
-
-    @Override
     public void caughtUp(int in) {
         caughtUp = true;
     }

@@ -36,44 +36,6 @@ class RivalsTest {
         cluster.awaitProgress(5000);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRecordThatIsLateOrThatANodeLacksMeetsAClaimThatOvertookIt(boolean late) {
-        SimulatedMachine leader = cluster.leader();
-        if (!late) {
-            cluster.followers().getFirst().crash();
-            cluster.run(200);
-        }
-        leader.client().quiet = true;
-        cluster.run(200);
-
-        cluster.archive.shortestCallNanos = millis(late ? 600 : 100);
-        leader.member().writeRecord(leader.client().leadingTerm(), 1_000_000);
-        cluster.run(20);
-        cluster.archive.shortestCallNanos = 0;
-        var _ = cluster.archive.writeClaim(
-                new Generation(leader.member().status().generationNumber() + 1, 1));
-
-        cluster.await("it stops", 800, () -> !leader.client().leads());
-    }
-
-    @Test
-    void aFounderWhoseClaimWasLateStillWaitsBeforeItLists() {
-        cluster.archive.readOnly = true;
-        cluster.machines.forEach(SimulatedMachine::crash);
-        cluster.machines.forEach(SimulatedMachine::start);
-        cluster.run(4000);
-        long foundings = cluster.archive.foundings();
-        int listings = cluster.archive.foundersListings;
-
-        cluster.archive.readOnly = false;
-        cluster.await("the claim lands", 5000, () -> cluster.archive.foundings() > foundings);
-        cluster.run(400);
-
-        assertThat(cluster.archive.foundersListings).isEqualTo(listings);
-        cluster.awaitProgress(5000);
-    }
-
     /** A tip that is on every node's disk is served without waiting for its record. */
     @Test
     void norDoTheyCostOneThatEveryNodeHasWhileItsRecordIsLate() {

@@ -34,7 +34,6 @@ public class SimulatedArchive implements RecoveryArchive {
     boolean hidesRecords;
 
     int listings;
-    int foundersListings;
     int claimCalls;
     List<ReplicaChain> lastReplicasChains = List.of();
 
@@ -110,29 +109,17 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     @Override
-    public CompletableFuture<OptionalInt> writeRecordUnless(
-            Checkpoint record, Predicate<Checkpoint> forbids, Shortcuts shortcuts) {
+    public CompletableFuture<OptionalInt> writeRecordUnless(Checkpoint record, Predicate<Checkpoint> forbids) {
         if (refusesRecords) {
             return CompletableFuture.failedFuture(new IOException("the archive is full"));
         }
-        int earlyClaim = highestRival(null);
-        return shortcuts
-                .readAhead()
-                .thenCompose(atOnce -> write(() -> {
-                    boolean forbidden = soundRecord().filter(forbids).isPresent();
-                    if (atOnce || !forbidden) {
-                        land(record);
-                    }
-                    return forbidden
-                            ? OptionalInt.empty()
-                            : OptionalInt.of(
-                                    shortcuts.everyNodeHasIt().getAsBoolean() ? earlyClaim : highestRival(null));
-                }));
-    }
-
-    @Override
-    public CompletableFuture<Boolean> readAhead(LogPosition expected) {
-        return call(() -> newest != null && newest.position().equals(expected)).exceptionally(_ -> false);
+        return write(() -> {
+            if (soundRecord().filter(forbids).isPresent()) {
+                return OptionalInt.empty();
+            }
+            land(record);
+            return OptionalInt.of(highestRival(null));
+        });
     }
 
     void land(Checkpoint record) {
@@ -172,7 +159,6 @@ public class SimulatedArchive implements RecoveryArchive {
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
         listings++;
-        foundersListings += ownClaim.number() > 0 ? 1 : 0;
         if (damaged != null && damaged.equals(newest) && damaged.position().isAfter(have)) {
             return CompletableFuture.failedFuture(new IOException("the newest record is damaged"));
         }
