@@ -18,8 +18,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
 | [Replays and returns](replays-and-returns.md) | A pipe's known blocks move nothing and withdraw nothing. One that is off the head's branch is reported. |
-| [The fast ledger](fast-ledger.md) | A record took three round trips, a slow one is repeated, and publishers do not wait for each block. |
-| [A record in one round trip](a-record-in-one-round-trip.md) | The leader reads the archive while a block spreads, and lists the claims beside its write. The relay's pace still keeps tip lag above 0.7 s. |
+| [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
+| [A record in one round trip](a-record-in-one-round-trip.md) | Reading ahead spoiled a backup, and listing the claims early trusted a clock, so both were **undone**. The relay's pace keeps tip lag above 0.7 s. |
 | [Rewinds](rewinds.md) | A deep fork takes a frozen chain, a new generation, and hidden tips. An operator only permits it. |
 | [The roster's tree](roster-tree.md) | In a large fleet the leader tells one replica in each zone, and replicas pass the roster on. |
 | [Quick and merged polls](merged-polls.md) | A poll leaves at once, and many fronts poll through a few replicas. |

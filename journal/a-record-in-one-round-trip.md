@@ -1,6 +1,6 @@
 # A record in one round trip
 
-**Outcome:** while every coordinator node is up, a tip waits for one round trip to a bucket, and not three. That took 30 to 100 ms off the median lag. The p99 did not clearly change, and neither goal for tip lag is shown to be met.
+**Outcome:** [undone](#why-it-was-undone). A record in one round trip took 30 to 100 ms off the median lag, and did not clearly change the p99. But it could spoil a backup and lose a tip, so a record takes three again.
 
 ## Where the time goes
 
@@ -62,3 +62,16 @@ These three were weighed by argument.
 
 We expected 50 ms at the median, and more at the p99. But the round ends with the slowest of four requests, so the tail is met as often as before. The two shortcuts were not timed apart.
 `bench/fast-ledger`, which has real replicas and missed 500 ms for its forks and graces, was not run again. Nor were real hosts.
+
+## Why it was undone
+
+Both shortcuts failed on real processes, with MinIO behind a proxy. The models have neither a wrong bucket nor a founder whose wait misses a paused leader.
+
+| Fault | With the shortcuts | In the old order |
+| --- | --- | --- |
+| The bucket's address comes to lead to a backup while a block spreads. Then the site is lost | The record lands in the backup, which lacks its blocks. `restore` ends with 0, and the fleet refuses every query | The backup is untouched, and restores |
+| The leader is paused with its clock during the write, and `restore --force` starts another site | It resumes, takes the write for quick, and serves a tip that the restored fleet lacks | It lists the claims, and stops |
+
+We had compared the marker's age with the worst case of a write's retries. But the usual age decides how often a swap meets a write, and that grew from one round trip to a block's whole spread.
+
+The old order narrows both cases and closes neither. A swap can still fall between the marker and the write. And a leader whose record is 250 ms late starts the tip without it, so a site that is alive beside a restore can serve a tip that is then lost.
