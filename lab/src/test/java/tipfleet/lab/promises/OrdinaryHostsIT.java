@@ -90,6 +90,9 @@ class OrdinaryHostsIT {
         "replica,     JAVA_OPTS,         -XX:MaxRAM=1g,   410",
         "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=3, 1024",
         "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=4, 4096",
+        "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=4 -XX:-UseSerialGC -XX:+UseG1GC, 1024",
+        "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=4 -XX:MaxHeapSize=400m, 400",
+        "replica,     JAVA_OPTS,         -XX:MaxRAM=16g -XX:ActiveProcessorCount=4 -XX:ErgoHeapSizeLimit=300m, 300",
         "coordinator, JAVA_OPTS,         -XX:MaxRAM=512m, 256",
         "replica,     JAVA_OPTS,         -Xmx300m,        300",
         "replica,     JAVA_TOOL_OPTIONS, -Xmx2g,          2048"
