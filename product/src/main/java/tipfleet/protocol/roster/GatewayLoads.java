@@ -19,6 +19,8 @@ public final class GatewayLoads {
 
     static final long FORGOTTEN_AFTER = 3 * REPORT_INTERVAL;
 
+    private static final long OVERDUE_AFTER = 5 * REPORT_INTERVAL / 4;
+
     /** Added to each rate, so that idle gateways are spread evenly, and a few requests move no share. */
     private static final long IDLE_RATE = 100;
 
@@ -28,7 +30,12 @@ public final class GatewayLoads {
             int stalls,
             boolean starved,
             @Nullable GatewayReport report,
-            long nanos) {}
+            long nanos) {
+        /** One that has missed a report may have died, or be draining. */
+        boolean canTakeMore(long nowNanos) {
+            return !starved && nowNanos - nanos < OVERDUE_AFTER && (report == null || report.replicasReady() > 0);
+        }
+    }
 
     private final NavigableMap<Long, Heard> gateways = new TreeMap<>();
 
@@ -47,7 +54,7 @@ public final class GatewayLoads {
                 (before + weight) / total,
                 gateways.size(),
                 countIn(load.zone()),
-                judge(Zones.key(load.zone())) || (load.starved() && othersHaveTime(load.zone())));
+                judge(Zones.key(load.zone())) || (load.starved() && othersHaveTime(load.zone(), nowNanos)));
     }
 
     /** How many gateways each zone has, by its {@link Zones#key}. */
@@ -76,9 +83,9 @@ public final class GatewayLoads {
     }
 
     /** Whether all but a fifth of the gateways, or all but one, keep up, with one of that zone among them. Otherwise every gateway is needed. */
-    private boolean othersHaveTime(@Nullable String zone) {
+    private boolean othersHaveTime(@Nullable String zone, long nowNanos) {
         List<Heard> sound = gateways.values().stream()
-                .filter(heard -> !heard.starved() && !Zones.key(heard.zone()).equals(lossy))
+                .filter(heard -> heard.canTakeMore(nowNanos) && !Zones.key(heard.zone()).equals(lossy))
                 .toList();
         return gateways.size() - sound.size() <= Math.max(1, gateways.size() / 5)
                 && sound.stream().anyMatch(heard -> Objects.equals(heard.zone(), zone));

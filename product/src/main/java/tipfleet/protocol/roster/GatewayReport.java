@@ -4,7 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a gateway says of itself for the status page. It decides nothing.
+ * What a gateway says of itself for the status page. Only {@code replicasReady} decides anything: with none, no starved gateway stands aside for it.
  *
  * @param address the host and port that it listens at
  * @param replicas those that it links to

@@ -2,6 +2,7 @@ package tipfleet.protocol.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class GatewayLoadsTest {
@@ -91,6 +92,31 @@ class GatewayLoadsTest {
         reportSound(9);
 
         assertThat(standsAside(9, "b", true)).isFalse();
+    }
+
+    @Test
+    void starvedGatewayStaysWhileTheOtherReachesNoReplica() {
+        loads.report(withReadyReplicas(0), 0);
+        assertThat(standsAside(0, "a", true)).isFalse();
+
+        loads.report(withReadyReplicas(1), 0);
+        assertThat(standsAside(0, "a", true)).isTrue();
+    }
+
+    @Test
+    void starvedGatewayReturnsOnceTheOtherHasMissedAReport() {
+        reportSound(2);
+        var starved = new GatewayLoad(0, 0, "a", 0, true, null);
+
+        assertThat(loads.report(starved, GatewayLoads.REPORT_INTERVAL).standAside())
+                .isTrue();
+        assertThat(loads.report(starved, 3 * GatewayLoads.REPORT_INTERVAL / 2).standAside())
+                .isFalse();
+    }
+
+    private static GatewayLoad withReadyReplicas(int ready) {
+        var traffic = new GatewayReport.Traffic(0, null, Map.of(), Map.of());
+        return new GatewayLoad(1, 0, "a", 0, false, new GatewayReport("other:8080", "a", "1", 0, 3, ready, traffic));
     }
 
     private void reportSound(int gateways) {
