@@ -90,14 +90,45 @@ class HubsTest {
         assertAnswersAt(1);
     }
 
-    /** The requests are only counted, so that the test needs no fast machine. */
+    @Test
+    void hubTakesNoCallsUntilAReplicaServesOnItsLinks() throws IOException {
+        replica.mood = Mood.UNREADY;
+        countManyRequests();
+        eventually().until(() -> replica.links() == THREADS);
+        assertThat(front.metric("hubs")).isEqualTo(1);
+
+        replica.mood = Mood.ANSWERING;
+
+        eventually().until(() -> front.metric("hubs") == THREADS);
+    }
+
+    @Test
+    void hubsGoOutOfUseOnceTheirRequestsTogetherAreFew() throws Exception {
+        useEveryHub();
+        load.close();
+        long before = front.gateway.requests();
+
+        askOnEveryLoop();
+        assertAnswersAt(1);
+
+        assertThat(front.gateway.requests()).isEqualTo(before + THREADS);
+        eventually().until(() -> front.metric("hubs") == 1);
+        askOnEveryLoop();
+        assertAnswersAt(1);
+    }
+
     private void useEveryHub() {
+        countManyRequests();
+        eventually().until(() -> front.metric("hubs") == THREADS);
+    }
+
+    /** They are only counted, so that the test needs no fast machine. */
+    private void countManyRequests() {
         var _ = load.scheduleAtFixedRate(
                 () -> front.gateway.hubs.first.forwarder.requests.add(THREADS * HubCount.REQUESTS_PER_SECOND),
                 0,
                 100,
                 TimeUnit.MILLISECONDS);
-        eventually().until(() -> front.metric("hubs") == THREADS);
     }
 
     private void askOnEveryLoop() throws IOException {
