@@ -85,7 +85,8 @@ public final class GatewayLoads {
     /** Whether all but a fifth of the gateways, or all but one, keep up, with one of that zone among them. Otherwise every gateway is needed. */
     private boolean othersHaveTime(@Nullable String zone, long nowNanos) {
         List<Heard> sound = gateways.values().stream()
-                .filter(heard -> heard.canTakeMore(nowNanos) && !Zones.key(heard.zone()).equals(lossy))
+                .filter(heard ->
+                        heard.canTakeMore(nowNanos) && !Zones.key(heard.zone()).equals(lossy))
                 .toList();
         return gateways.size() - sound.size() <= Math.max(1, gateways.size() / 5)
                 && sound.stream().anyMatch(heard -> Objects.equals(heard.zone(), zone));
