@@ -29,16 +29,24 @@ zone_of_leader() {
   done
 }
 
+# Only the publisher's host asks, and leaves the answer in the bucket. Hundreds that asked at once would overload the coordinator.
+learn_leader_zone() {
+  local at=$1 object=$s3_endpoint/bench/leader-zone/$1
+  if [[ $role == publisher ]]; then
+    sleep_until $((at - 10))
+    signed_curl -f -o /dev/null -X PUT -d "$(zone_of_leader)" "$object"
+  else
+    sleep_until $((at - 6))
+    signed_curl -f --retry 4 --retry-delay 1 --retry-all-errors "$object"
+  fi || echo "cannot learn the leader's zone" >&2
+}
+
 # One fault, noted once it has taken effect and again just before it is undone.
 fault() {
   local start=$1 after=$2 kind=$3 target=$4 seconds=$5
+  local leader_zone=
+  [[ $target != leader-zone || ($role != publisher && -z $zone) ]] || leader_zone=$(learn_leader_zone $((start + after)))
   [[ $target == "$role"-* || ($target == leader && $role == coordinator) || ($target == *zone* && -n $zone) ]] || return 0
-  local leader_zone
-  if [[ $target == leader-zone ]]; then
-    # Every host must have asked before the first one stops.
-    sleep_until $((start + after - 8))
-    leader_zone=$(zone_of_leader)
-  fi
   sleep_until $((start + after))
   targeted "$target" || return 0
   if [[ $kind == lose ]]; then

@@ -52,9 +52,13 @@ await_archive() {
   until [[ $days == 0 ]] || archive_requests >/dev/null; do sleep 1; done
 }
 
+signed_curl() {
+  curl -s -m 20 --aws-sigv4 "aws:amz:$AWS_REGION:s3" -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+    -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@"
+}
+
 # Returns once the bucket takes objects. Any number of hosts may call it at once.
 await_bucket() {
-  local put=(curl -s -m 20 -o /dev/null -X PUT --aws-sigv4 "aws:amz:$AWS_REGION:s3"
-    -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD')
+  local put=(signed_curl -o /dev/null -X PUT)
   until "${put[@]}" "$s3_endpoint/bench" && "${put[@]}" -f -d ready "$s3_endpoint/bench/ready/$host"; do sleep 1; done
 }

@@ -8,4 +8,4 @@ Found by a model that tested [the pause for imports](surge-holds-the-tip.md), wh
 
 The same model read that `SocketBacklog` took two pauses of a quiet port for one flood. It now forgets after a second without requests.
 
-**Tests.** `ImportProgressTest`, `ImportStateTest` and `SocketBacklogTest`.
+**Tests.** `ImportProgressTest`, `ImportStateTest` and `LapsTest`.

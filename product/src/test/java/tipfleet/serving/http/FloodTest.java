@@ -81,7 +81,9 @@ class FloodTest implements Backend {
         sendAll(Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":\"mine\",\"method\":\"eth_blockNumber\"}"));
 
         for (Wire wire : crowd) {
-            assertThat(wire.read().at("/id")).isEqualTo("mine");
+            var response = wire.read();
+            assertThat(response.status()).isEqualTo(429);
+            assertThat(response.at("/id")).isEqualTo("mine");
         }
         assertThat(calls.get() * SLOW.toMillis()).as("the time spent on calls").isLessThan(1700);
     }
