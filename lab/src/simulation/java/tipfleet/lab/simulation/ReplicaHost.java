@@ -161,6 +161,9 @@ final class ReplicaHost extends Host implements SessionEffects {
     }
 
     @Override
+    public void copiesChanged(boolean mostHaveFiles) {}
+
+    @Override
     public void rosterChanged(Roster changed) {
         roster = changed;
     }

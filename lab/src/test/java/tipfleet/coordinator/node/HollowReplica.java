@@ -183,6 +183,9 @@ public final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
+    public void copiesChanged(boolean mostHaveFiles) {}
+
+    @Override
     public void rosterChanged(Roster newest) {
         roster = newest;
         rosterLoop.execute(() -> rosterRelay.rosterChanged(newest));

@@ -172,6 +172,9 @@ final class LeaderWarmUp implements Effects {
         public void sourcesChanged(Sources sources) {}
 
         @Override
+        public void copiesChanged(boolean mostHaveFiles) {}
+
+        @Override
         public void rosterChanged(Roster roster) {}
 
         @Override

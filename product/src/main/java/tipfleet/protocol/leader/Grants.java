@@ -29,6 +29,7 @@ final class Grants {
     private final long term;
     private final Replay log;
     private final ServedTip served;
+    private final HoldingCounts counts;
     private final Effects effects;
     private final RosterDeliveries rosters;
 
@@ -38,10 +39,11 @@ final class Grants {
     private long roundDueAt = Timing.NEVER;
     private long sequence;
 
-    Grants(long term, Replay log, ServedTip served, Effects effects) {
+    Grants(long term, Replay log, ServedTip served, HoldingCounts counts, Effects effects) {
         this.term = term;
         this.log = log;
         this.served = served;
+        this.counts = counts;
         this.effects = effects;
         this.rosters = new RosterDeliveries(log);
     }
@@ -120,6 +122,7 @@ final class Grants {
                 ledger != LedgerStatus.FOLLOWED,
                 ledger == LedgerStatus.LOST,
                 ledger == LedgerStatus.LOST ? log.state().unendedBranch() : null,
+                counts.mostAreComplete(),
                 log.chain().version(),
                 update,
                 roster));

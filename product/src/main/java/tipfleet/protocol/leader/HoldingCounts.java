@@ -171,6 +171,11 @@ final class HoldingCounts {
         return complete > 0;
     }
 
+    /** Whether more than half of the live replicas can. */
+    boolean mostAreComplete() {
+        return 2 * complete > counted.size();
+    }
+
     /** How many the fleet can spare: its share, or one, but never one of two. */
     private int few() {
         return Math.max(fleet.size() > 2 ? 1 : 0, (int) (policy.shortShare() * fleet.size()));

@@ -27,6 +27,7 @@ public sealed interface ToReplica {
      * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
      * @param ledgerLost whether queries are refused for that
      * @param unendedBranch the block that the refusal names, if any
+     * @param mostHaveFiles whether most live replicas have the verified file of every served block that is not sealed
      */
     record Grant(
             long term,
@@ -40,6 +41,7 @@ public sealed interface ToReplica {
             boolean forkTooDeep,
             boolean ledgerLost,
             @Nullable BlockInfo unendedBranch,
+            boolean mostHaveFiles,
             long chainVersion,
             @Nullable ChainUpdate update,
             @Nullable RosterUpdate roster)

@@ -68,6 +68,7 @@ public final class ReplicaSession {
     private @Nullable String trouble;
     private @Nullable NodeReport report;
     private @Nullable String lostTip;
+    private boolean mostHaveFiles;
     private boolean nameInUse;
     private boolean leaving;
     private ServingState shown = ServingState.AT_START;
@@ -240,6 +241,10 @@ public final class ReplicaSession {
             effects.left();
         }
         state = grant.state() == ReplicaState.GONE && !leaving ? ReplicaState.CATCHING_UP : grant.state();
+        if (mostHaveFiles != grant.mostHaveFiles()) {
+            mostHaveFiles = grant.mostHaveFiles();
+            effects.copiesChanged(mostHaveFiles);
+        }
         if (grant.update() != null) {
             update(grant.term(), grant.update());
         }

@@ -16,6 +16,9 @@ public interface SessionEffects {
 
     void sourcesChanged(Sources sources);
 
+    /** See {@link tipfleet.protocol.message.ToReplica.Grant#mostHaveFiles}. It is false at first. */
+    void copiesChanged(boolean mostHaveFiles);
+
     void rosterChanged(Roster roster);
 
     /** The snapshots of its tips must be pinned before this returns, since the next merge may pass them. */

@@ -56,6 +56,9 @@ final class BlockImports {
     /** From when it lacks a final block while others stand in for it, until it serves. */
     private boolean returning;
 
+    /** Nobody may have read a borrowed block's copy in the archive yet, so the verified files of others must not become few. */
+    private boolean mostHaveFiles;
+
     BlockImports(
             BlockStore store,
             Fetcher.Peers peers,
@@ -83,6 +86,10 @@ final class BlockImports {
 
     void sourcesChanged(Sources sources) {
         fetcher.sourcesChanged(sources);
+    }
+
+    void copiesChanged(boolean mostHaveFiles) {
+        this.mostHaveFiles = mostHaveFiles;
     }
 
     /** Takes the newest chain, and the one that is on this replica's disk. */
@@ -114,10 +121,11 @@ final class BlockImports {
                 .sorted(roles.mostUrgentFirst())
                 .toList();
         returning = store.othersStandIn() && (returning || plan.holdings() == null);
+        boolean borrows = returning && mostHaveFiles;
         // Gateways send it few calls while it lacks its share. Otherwise the archive's reads would show in the waits.
-        boolean borrowsFinal = returning && store.lacksShare();
+        boolean borrowsFinal = borrows && store.lacksShare();
         Set<BlockInfo> borrowed =
-                borrower.want(returning ? borrowable(missing, borrowsFinal, roles, planned) : List.of());
+                borrower.want(borrows ? borrowable(missing, borrowsFinal, roles, planned) : List.of());
         // The lowest blocks may settle before their turn comes, and are then borrowed too.
         Comparator<BlockInfo> order =
                 roles.mostUrgentFirst().thenComparingLong(block -> borrowsFinal ? -block.height() : 0);

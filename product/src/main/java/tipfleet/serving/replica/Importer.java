@@ -167,6 +167,10 @@ final class Importer implements AutoCloseable {
         });
     }
 
+    void copiesChanged(boolean mostHaveFiles) {
+        thenPlan(() -> imports.copiesChanged(mostHaveFiles));
+    }
+
     void storeDamaged() {
         thenPlan(settleLoop::wake);
     }

@@ -287,6 +287,11 @@ final class Replica implements AutoCloseable {
         }
 
         @Override
+        public void copiesChanged(boolean mostHaveFiles) {
+            importer.copiesChanged(mostHaveFiles);
+        }
+
+        @Override
         public void tipChanged() {
             queries.tipChanged();
         }

@@ -42,6 +42,8 @@ final class SessionHost {
 
         void sourcesChanged(Sources sources);
 
+        void copiesChanged(boolean mostHaveFiles);
+
         void rosterChanged(Roster roster);
 
         /** A poll would now prove a newer tip. */
@@ -140,6 +142,11 @@ final class SessionHost {
         @Override
         public void sourcesChanged(Sources sources) {
             listener.sourcesChanged(sources);
+        }
+
+        @Override
+        public void copiesChanged(boolean mostHaveFiles) {
+            listener.copiesChanged(mostHaveFiles);
         }
 
         @Override

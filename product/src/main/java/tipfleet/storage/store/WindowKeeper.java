@@ -117,10 +117,11 @@ final class WindowKeeper implements AutoCloseable {
         });
     }
 
-    /** Gives an offloaded block its file back. */
+    /** Gives an offloaded block its file. A borrowed one has had no marker so far. */
     void restore(BlockInfo block, Path verified) throws IOException {
         holding(changes.writeLock(), () -> {
             if (block.equals(window.block(block.hash()))) {
+                files.mark(block);
                 files.install(block, verified);
             }
         });

@@ -467,6 +467,7 @@ class ReplicaSessionTest implements SessionEffects {
                 false,
                 false,
                 null,
+                false,
                 chain.get().version(),
                 new ChainUpdate.Copy(chain.get()),
                 null));
@@ -512,6 +513,9 @@ class ReplicaSessionTest implements SessionEffects {
 
     @Override
     public void sourcesChanged(Sources sources) {}
+
+    @Override
+    public void copiesChanged(boolean mostHaveFiles) {}
 
     @Override
     public void rosterChanged(Roster roster) {

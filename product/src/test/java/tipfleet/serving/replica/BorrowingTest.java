@@ -159,6 +159,35 @@ class BorrowingTest {
         assertThat(unsealed).allMatch(wiped::hasFile);
     }
 
+    @Test
+    void halfOfTheFleetKeepsTheirFilesWhileEveryDiskIsReplacedInTurn() throws IOException {
+        for (ImportNode next : fleet.nodes) {
+            wiped = next;
+            wiped.downloadsShare = false;
+            wipe();
+
+            assertThat(unsealed)
+                    .allMatch(block ->
+                            fleet.running().filter(node -> node.offers(block)).count() >= 4);
+        }
+    }
+
+    @Test
+    void anUnsettledOneThatItHasDownloadedSinceOutlastsAPowerLoss() throws IOException {
+        BlockInfo abandoned = fleet.head();
+        fleet.fork(1, 1);
+        fleet.assertProgress();
+        wipe();
+        assertThat(wiped.hasFile(abandoned)).isFalse();
+        wiped.downloadsShare = true;
+        fleet.until("it has the file", () -> wiped.hasFile(abandoned));
+
+        wiped.stop();
+        wiped.start();
+
+        assertThat(wiped.offers(abandoned)).isTrue();
+    }
+
     private void wipe() throws IOException {
         fleet.peersSupply = false;
         wiped.wipe();

@@ -204,6 +204,14 @@ final class ImportFleet implements AutoCloseable {
         }
     }
 
+    boolean mostHaveFiles() {
+        long complete = running()
+                .map(node -> node.progress.holdings())
+                .filter(held -> held != null && held.complete() && !held.released())
+                .count();
+        return 2 * complete > running().count();
+    }
+
     Stream<ImportNode> running() {
         return nodes.stream().filter(ImportNode::isRunning);
     }

@@ -202,6 +202,7 @@ final class ImportNode {
 
     private void plan() {
         Chain chain = fleet.chain.get();
+        imports.copiesChanged(fleet.mostHaveFiles());
         BlockImports.Step step = imports.step(chain, chain);
         progress = step.progress();
         settleLoop.offer(step.ready());
