@@ -19,6 +19,18 @@ Copies are counted only for unserved blocks, which are never borrowed. So no rul
 What is weaker: the index is checked by its frames' checksums and not by the file's digest, as every read of a sealed block is, and until the seal this replica is no further copy.
 So it borrows only while half of a sharing fleet serves. It turns to peers if the archive lacks a block or goes away. `BorrowingSimulationTest` runs the real importer and store under faults.
 
+That was not enough. A tester spoiled eight bytes of an abandoned tip in the archive, and replaced eight disks in turn, each when the last served. Every replica borrowed the block, and the last sound copy went with no alarm.
+Offloading reads the archive's copy back and adds a spare. Borrowing does neither, so the two states are not the same.
+
+| Option | Verdict |
+| --- | --- |
+| Download soon after serving | It only shortens the race |
+| Two keepers for each block, by the ring or by shard | The keepers move when machines come under new names |
+| Ask two peers whether they have the file | Both may be in the zone that is wiped next |
+| **Borrow only while more than half of the live replicas have every file** | The leader already counts those, and says so in each grant. One zone of three borrows; a second that returns before the seal downloads, as does one zone of two |
+
+A leader of an earlier release does not say so, and nobody borrows under it. A borrowed block that was downloaded later also got no marker, so a restart overlooked its file. It has one now.
+
 A replica that borrowed a final block does not cut that segment. It would read 800 MB, where the other owners' parts are 140 MB at most. The roster does not say so, and they wait one turn for it.
 
 We wiped one of nine replicas again and again, with each build in turn. Blocks had 5 MB, and its link 8 MB/s, which is a fifth of what real hosts take in. A JVM's start is included, and the machine was busy.
