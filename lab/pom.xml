@@ -39,6 +39,9 @@
       <activation><property><name>!maven.test.skip</name></property></activation>
       <dependencies>
         <dependency><groupId>tipfleet</groupId><artifactId>tipfleet</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <!-- For bench/postgres. Only the JDBC driver has COPY, and only Vert.x pipelines queries. -->
+        <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version><scope>test</scope></dependency>
+        <dependency><groupId>io.vertx</groupId><artifactId>vertx-pg-client</artifactId><version>5.2.3</version><scope>test</scope></dependency>
       </dependencies>
     </profile>
   </profiles>

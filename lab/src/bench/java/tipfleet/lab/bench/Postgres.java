@@ -7,19 +7,16 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.synthetic.SyntheticBlock;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Transaction;
-import tipfleet.runtime.os.Folders;
 
 /**
  * PostgreSQL on one core with the benchmark's chain, given every advantage: integer keys, a history table that needs
@@ -29,30 +26,27 @@ final class Postgres implements AutoCloseable {
     static final String BALANCE = "SELECT address, balance, nonce FROM accounts WHERE id = :id;";
     static final String HISTORY = "SELECT * FROM history WHERE id = :id ORDER BY height DESC, index DESC LIMIT 25;";
 
-    private static final String SETTINGS = "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c jit=off"
+    private static final String SETTINGS = "-c jit=off"
             + " -c shared_buffers=3GB -c fsync=off -c autovacuum=off -c wal_level=minimal -c max_wal_senders=0"
             + " -c max_wal_size=128MB -c maintenance_work_mem=512MB -c random_page_cost=1 -c track_counts=off"
             + " -c track_activities=off -c plan_cache_mode=force_generic_plan -c enable_bitmapscan=off -c enable_sort=off";
 
     private final Path programs;
     private final Path folder;
-    private final String core;
+    private final PostgresServer server;
     private final String clientCores;
     private final Dataset data;
-    private final String port = Integer.toString(FreePorts.findRange(1));
 
     Postgres(Path programs, Path folder, String core, String clientCores, Dataset data) {
         this.programs = programs;
         this.folder = folder;
-        this.core = core;
+        server = new PostgresServer(programs, folder, core, SETTINGS);
         this.clientCores = clientCores;
         this.data = data;
     }
 
     void create() throws IOException, InterruptedException {
-        Files.setPosixFilePermissions(Files.createDirectory(folder), PosixFilePermissions.fromString("rwxrwxrwx"));
-        server("initdb", "--no-sync", "--auth=trust", "--username=bench", "--locale=C");
-        start();
+        server.create();
         Process psql = new ProcessBuilder(client("psql", "--quiet", "--set=ON_ERROR_STOP=1"))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
@@ -66,9 +60,9 @@ final class Postgres implements AutoCloseable {
     }
 
     void restartCold() throws IOException, InterruptedException {
-        server("pg_ctl", "stop");
+        server.stop();
         Programs.evict(folder);
-        start();
+        server.start();
     }
 
     double rate(String query, Dataset.Keys keys, int seconds, int connections)
@@ -82,12 +76,7 @@ final class Postgres implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try {
-            server("pg_ctl", "stop", "--mode=immediate");
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        Folders.delete(folder);
+        server.close();
     }
 
     private void load(PrintWriter sql) {
@@ -146,25 +135,10 @@ final class Postgres implements AutoCloseable {
         return row.toString();
     }
 
-    private void start() throws IOException, InterruptedException {
-        server("pg_ctl", "start", "--log=" + folder.resolve("log"), "--options=-p " + port + " " + SETTINGS);
-    }
-
-    private void server(String program, String... arguments) throws IOException, InterruptedException {
-        List<String> command = Programs.on(core, programs.resolve(program), "--pgdata=" + folder.resolve("data"));
-        command.addAll(List.of(arguments));
-        if (System.getProperty("user.name").equals("root")) {
-            // PostgreSQL refuses to run as root.
-            command.addAll(
-                    0, List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "env", "--chdir=/"));
-        }
-        Programs.run(command);
-    }
-
     private List<String> client(String program, String... arguments) {
         List<String> command = new ArrayList<>(Programs.on(clientCores, programs.resolve(program)));
         command.addAll(List.of(arguments));
-        command.addAll(List.of("--host=127.0.0.1", "--port=" + port, "--username=bench", "postgres"));
+        command.addAll(List.of("--host=127.0.0.1", "--port=" + server.port(), "--username=bench", "postgres"));
         return command;
     }
 }
