@@ -17,6 +17,7 @@ import io.vertx.sqlclient.Row;
 import io.vertx.sqlclient.SqlClient;
 import io.vertx.sqlclient.Tuple;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -29,8 +30,7 @@ import tipfleet.lab.model.Query;
 final class PostgresApi extends VerticleBase {
     private static final HexFormat HEX = HexFormat.of();
     private static final int PAGE = Query.DEFAULT_LIMIT;
-    private static final String NOT_FOUND =
-            "\"error\":{\"code\":\"not_found\",\"message\":\"not found\"%s}";
+    private static final String NOT_FOUND = "\"error\":{\"code\":\"not_found\",\"message\":\"not found\"%s}";
     private static final String NO_HEIGHT = NOT_FOUND.formatted("");
     private static final String NO_HASH = NOT_FOUND.formatted(",\"historyFrom\":1");
 
@@ -54,7 +54,11 @@ final class PostgresApi extends VerticleBase {
     private final int port;
     private final PgConnectOptions database;
     private final int connections;
-    private SqlClient sql;
+
+    /** Used in turn. One pool would put all its queries on its first connection, and so on one core. */
+    private final List<SqlClient> clients = new ArrayList<>();
+
+    private int turn;
 
     private PostgresApi(int port, PgConnectOptions database, int connections) {
         this.port = port;
@@ -93,11 +97,13 @@ final class PostgresApi extends VerticleBase {
 
     @Override
     public Future<?> start() {
-        sql = PgBuilder.client()
-                .connectingTo(database)
-                .with(new PoolOptions().setMaxSize(connections))
-                .using(vertx)
-                .build();
+        while (clients.size() < connections) {
+            clients.add(PgBuilder.client()
+                    .connectingTo(database)
+                    .with(new PoolOptions().setMaxSize(1))
+                    .using(vertx)
+                    .build());
+        }
         return vertx.createHttpServer(
                         new HttpServerOptions().setHttp2ClearTextEnabled(false).setAcceptBacklog(4096))
                 .requestHandler(this::route)
@@ -167,7 +173,8 @@ final class PostgresApi extends VerticleBase {
 
     private void answer(
             HttpServerRequest request, String query, Tuple keys, BiConsumer<StringBuilder, List<Row>> outcome) {
-        sql.preparedQuery(query).execute(keys).onComplete((found, failure) -> {
+        turn = (turn + 1) % connections;
+        clients.get(turn).preparedQuery(query).execute(keys).onComplete((found, failure) -> {
             if (failure != null || found.size() == 0) {
                 request.response().setStatusCode(503).end(failure == null ? "no block yet" : failure.toString());
                 return;

@@ -92,7 +92,7 @@ final class PostgresComparison implements Callable<Integer> {
     private int searchSteps = 7;
 
     @Option(names = "--seconds", description = "Of each step. The warm-up takes twice that.")
-    private int seconds = 10;
+    private int seconds = 8;
 
     @Option(names = "--shared-buffers")
     private String sharedBuffers = "8GB";
@@ -100,7 +100,10 @@ final class PostgresComparison implements Callable<Integer> {
     @Option(names = "--copiers", description = "Connections that copy payments. With 0, a block is one transaction.")
     private int copiers = 2;
 
-    @Option(names = "--connections", description = "Of each HTTP thread. There is one thread for two cores.")
+    @Option(names = "--http-threads")
+    private int httpThreads = 4;
+
+    @Option(names = "--connections", description = "From each HTTP thread to PostgreSQL.")
     private int connections = 2;
 
     private final List<Line> published = new CopyOnWriteArrayList<>();
@@ -184,7 +187,7 @@ final class PostgresComparison implements Callable<Integer> {
                     port,
                     postgres.folder(),
                     postgres.port(),
-                    Math.ceilDiv(coreCount, 2),
+                    httpThreads,
                     connections);
             try (var loader = new PostgresLoader(postgres.port(), copiers);
                     var http = Programs.Running.start(command, folder.resolve("http.log"))) {
@@ -201,7 +204,8 @@ final class PostgresComparison implements Callable<Integer> {
         published.clear();
         var settings =
                 LedgerSettings.of(1, blockMegabytes * 1_000_000L, INTERVAL).withForkPercent(0);
-        try (var publisher = Publisher.start(settings, blocks, Publisher.ENDLESS, new PublishLog(published::add, null));
+        try (var publisher =
+                        Publisher.start(settings, blocks, Publisher.ENDLESS, new PublishLog(published::add, null));
                 var ledger = FollowedLedger.of(List.of(server.url()), Duration.ofMinutes(5))) {
             System.out.println("   rate  p50 ms  p99 ms failed late% blocks post ms lag ms cores");
             step(server, ledger, commonRate, 2 * seconds);
@@ -218,7 +222,8 @@ final class PostgresComparison implements Callable<Integer> {
             System.out.println("cost: " + describe(common, idle));
             steps.add(common);
             for (int goal : GOALS_MILLIS) {
-                String best = highest(steps, goal).map(step -> describe(step, idle)).orElse("none");
+                String best =
+                        highest(steps, goal).map(step -> describe(step, idle)).orElse("none");
                 System.out.println("highest at a p99 of " + goal + " ms: " + best);
             }
         }

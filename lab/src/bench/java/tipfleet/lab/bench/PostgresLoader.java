@@ -34,7 +34,8 @@ final class PostgresLoader implements Destination, AutoCloseable {
     /** A payment's {@code place} is its height, followed by this many bits of its index. */
     static final int INDEX_BITS = 20;
 
-    // A payment repeats its block's hash and time, to save a join. Spare room in a page lets an account be updated in it.
+    // A payment repeats its block's hash and time, to save a join. Spare room in a page lets an account be updated in
+    // it.
     private static final String SCHEMA = """
             CREATE TABLE blocks (height bigint PRIMARY KEY, hash bytea UNIQUE, parent bytea, time bigint, payments bigint);
             CREATE TABLE accounts (address bytea PRIMARY KEY, balance numeric, nonce bigint) WITH (fillfactor = 80);
@@ -49,7 +50,8 @@ final class PostgresLoader implements Destination, AutoCloseable {
             INSERT INTO accounts SELECT * FROM changed ORDER BY address
             ON CONFLICT (address) DO UPDATE SET balance = excluded.balance, nonce = excluded.nonce
             """;
-    private static final byte[] COPY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+    private static final byte[] COPY_HEADER =
+            "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
     private final Connection main;
     private final List<Connection> helpers = new ArrayList<>();
