@@ -83,7 +83,7 @@ final class PostgresComparison implements Callable<Integer> {
     private int blockMegabytes = 25;
 
     @Option(names = "--rate", description = "Of the warm-up, and of the step that gives a request's cost.")
-    private double commonRate = 10_000;
+    private double commonRate = 20_000;
 
     @Option(names = "--first-rate", description = "Where the search for the highest rates begins.")
     private double firstRate = 40_000;
@@ -98,7 +98,7 @@ final class PostgresComparison implements Callable<Integer> {
     private String sharedBuffers = "8GB";
 
     @Option(names = "--copiers", description = "Connections that copy payments. With 0, a block is one transaction.")
-    private int copiers = 2;
+    private int copiers = 1;
 
     @Option(names = "--http-threads")
     private int httpThreads = 4;
