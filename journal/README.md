@@ -181,6 +181,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The simulation](simulation.md) | Bugs are planted by editing the real source in memory, and the checkers must catch each. Its checks of 0.4.0's read leases went with [them](polls.md). |
 | [Checking every answer](checking-every-answer.md) | Each load client regenerates the ledger, and keeps only numbers. |
 | [One large machine](one-large-machine.md) | 32 cores carry 200,000 checked requests/s at a p99 of 10 ms, against a target of 500,000. Single gateway threads fill first. |
+| [The standard mix beside PostgreSQL](beside-postgres.md) | It keeps up with full blocks on a young ledger. On eight cores a replica carries three times its rate, but collapses under overload. |
 | [A model for hours](model-for-hours.md) | Those numbers moved to a mapped file, so the client's heap stays level. |
 | [Checking the promises](checking-the-promises.md) | The order in which blocks were published stands in for a linearizability search, and each host reduces its own record. |
 | [Judging P4](judging-p4.md) | One log line for each block that a replica holds tells a slow import from a held tip. |
