@@ -24,7 +24,7 @@ public final class Priorities {
 
     /** A merge's weight is 2% of a full core, and sealing needs more. */
     static int niceOf(Upkeep.Task task) {
-        return task.name().equals(Upkeep.SEAL) ? 0 : MERGE_NICE;
+        return Upkeep.SEALING.contains(task.name()) ? 0 : MERGE_NICE;
     }
 
     /**

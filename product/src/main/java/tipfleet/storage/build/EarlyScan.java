@@ -63,8 +63,12 @@ final class EarlyScan {
         return false;
     }
 
-    /** Cuts the parts in the order given, and then frees the memory. */
-    void cut(SegmentCutter cutter, List<Part> parts, SegmentCutter.Sink sink) throws IOException {
+    /** Cuts parts of the segment that begins with that block, in the order given, and then frees the memory. A later segment's scan stays. */
+    void cut(BlockInfo from, SegmentCutter cutter, List<Part> parts, SegmentCutter.Sink sink) throws IOException {
+        if (first != null && first.height() > from.height()) {
+            cutter.cut(parts, sink);
+            return;
+        }
         try {
             if (scan == null) {
                 cutter.cut(parts, sink);

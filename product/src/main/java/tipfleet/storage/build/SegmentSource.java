@@ -82,7 +82,7 @@ final class SegmentSource implements PartSource {
 
     @Override
     public void build(List<Part> parts, Receiver receiver) throws IOException {
-        early.cut(cutter, parts, (part, entries) -> {
+        early.cut(finalBlocks.getFirst(), cutter, parts, (part, entries) -> {
             try (PartFiles.Draft draft = files.write(
                     part, shards, pace, writer -> compaction.write(part.run().kind(), entries, writer))) {
                 receiver.accept(draft);

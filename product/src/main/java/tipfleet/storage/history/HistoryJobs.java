@@ -137,6 +137,12 @@ public final class HistoryJobs {
         return sealer.step(below, window, duties());
     }
 
+    /** See {@link SegmentSealer#archiveEarly}. */
+    public TaskStep archiveSegment() throws IOException {
+        sealer.archiveEarly();
+        return TaskStep.IDLE;
+    }
+
     public TaskStep merge() throws IOException {
         return merger.step(catalog(), duties(), refiller::nextToMerge);
     }
@@ -146,7 +152,6 @@ public final class HistoryJobs {
     }
 
     public TaskStep addParity() throws IOException {
-        sealer.archiveEarly();
         return parity.step(duties());
     }
 

@@ -3,6 +3,7 @@ package tipfleet.storage.store;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -25,8 +26,13 @@ import tipfleet.storage.run.Gap;
  * may wait long for the archive or run for seconds. A task that throws can be run again.
  */
 public final class Upkeep {
-    /** The task without which the disk fills and the tip stops. It paces itself, and must not have a low priority. */
+    /** The task without which the disk fills and the tip stops. It paces itself. */
     public static final String SEAL = "seal";
+
+    private static final String SEAL_PARITY = "seal-parity";
+
+    /** The tasks that a seal waits for. They must not have a low priority. */
+    public static final Set<String> SEALING = Set.of(SEAL, SEAL_PARITY);
 
     /** One kind of work, a bounded step at a time. */
     public record Task(String name, Stepper stepper) {
@@ -95,6 +101,7 @@ public final class Upkeep {
     public List<Task> tasks() {
         return List.of(
                 new Task(SEAL, archiver::step),
+                new Task(SEAL_PARITY, history::archiveSegment),
                 new Task("merge", history::merge),
                 new Task("backfill", history::backfill),
                 new Task("parity", history::addParity),

@@ -123,7 +123,11 @@ class EarlyScanTest implements WindowBlocks {
 
         reads.clear();
         List<String> cut = new ArrayList<>();
-        early.cut(cutter, parts, (part, entries) -> cut.add(CursorText.of(part, entries)));
+        early.cut(
+                segment.finalBlocks().getFirst(),
+                cutter,
+                parts,
+                (part, entries) -> cut.add(CursorText.of(part, entries)));
         assertThat(cut).hasSizeGreaterThan(20).isEqualTo(expected);
         return reads;
     }

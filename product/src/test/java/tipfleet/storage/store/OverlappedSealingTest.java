@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
@@ -12,7 +14,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.run.RunPolicy;
 
-/** A segment's cut, its parity and the next segment's scan do not wait for each other. No time passes in these tests, so no turn comes late. */
+/** A segment's cut, its parity and the next segment's scan do not wait for each other. */
 class OverlappedSealingTest {
     private static final RunPolicy POLICY = new RunPolicy(4, 0, 8, 48 << 10, 7, 3);
 
@@ -20,13 +22,16 @@ class OverlappedSealingTest {
     Path folder;
 
     @Test
-    void theSealerWritesTheParityOnAnotherThreadThanItsCut() throws IOException {
+    void theSealerWritesTheParityOnAnotherOfSealingsThreads() throws IOException {
         try (StoreFleet fleet = withOneSegmentAndAHalf(1)) {
             BlockStore store = fleet.stores.get("replica-0");
             var _ = task(store, Upkeep.SEAL).step();
-            assertThat(fleet.bucket.keys()).noneMatch(key -> key.startsWith(ArchiveKeys.PARITY));
+            Stores.work(store, Upkeep.SEALING);
+            assertThat(fleet.bucket.keys())
+                    .as("after all tasks of a low priority")
+                    .noneMatch(key -> key.startsWith(ArchiveKeys.PARITY));
 
-            Stores.work(task(store, "parity"));
+            Stores.work(store, Set.of(Upkeep.SEAL));
 
             assertThat(fleet.bucket.keys()).anyMatch(key -> key.startsWith(ArchiveKeys.PARITY));
             assertThat(fleet.catalog().settledCount()).isZero();
@@ -47,6 +52,33 @@ class OverlappedSealingTest {
                     .extracting(BlockInfo::hash)
                     .containsExactly(next);
             assertThat(fleet.catalog().settledCount()).isZero();
+        }
+    }
+
+    @Test
+    void theNextScanGoesOnAfterALaterTurnAtTheSegmentBefore() throws IOException {
+        try (StoreFleet fleet = withOneSegmentAndAHalf(3)) {
+            BlockStore store = fleet.stores.get("replica-0");
+            Stores.work(task(store, Upkeep.SEAL));
+            int uploaded = fleet.bucket.keys().size();
+            fleet.sleep(Duration.ofSeconds(11));
+            Stores.work(task(store, Upkeep.SEAL));
+            assertThat(fleet.bucket.keys()).as("after its second turn").hasSizeGreaterThan(uploaded);
+            fleet.grow(1);
+            Hash newest = fleet.log.reversed().stream()
+                    .filter(entry -> !entry.abandoned())
+                    .findFirst()
+                    .orElseThrow()
+                    .block()
+                    .hash();
+            Files.write(store.path(newest), new byte[0]);
+
+            Stores.work(task(store, Upkeep.SEAL));
+
+            assertThat(store.inventory().damaged())
+                    .as("what the scan has come across")
+                    .extracting(BlockInfo::hash)
+                    .containsExactly(newest);
         }
     }
 
