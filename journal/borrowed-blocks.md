@@ -82,6 +82,10 @@ It now goes on during the wait. The sealer also writes the parity on another thr
 
 The work is the same. In that profile, scanning transactions was 70% of it, with 19% for `TOTALS` alone, and writing lists 24%.
 
+On 180 busy hosts the fleet then ended with 115 unsealed blocks, where 45 better hosts had ended with 66 before both changes. Reading the code showed two faults, now mended but not measured again: the parity's thread had a merge's priority, and a later turn at one segment threw away the next one's scan.
+The first cost little, since the read-back runs on virtual threads: no parity thread used over 0.1 s of a core in any period.
+We infer that the seal waited for its slowest stand-in. The 26 emptied replicas kept their first turns but cut nothing, a zone was then cut off, and the next owner waits as long again as its own cut took.
+
 ## An idle replica's packets
 
 The goal is 650 a second, and 27% of the core. We expect about 1,040 in a fleet of 15, so it is missed.
