@@ -68,7 +68,7 @@ Two faults of the rig spoiled the first two losses. Both are mended, and neither
 | Failed | 4 | none | none | **none** | none | 42 |
 | Tip lag, p50, ms | 1,399 | 949 | 1,473 | 1,156 | 1,076 | 1,245 |
 
-Half of the empty replicas held the newest block after 29 s, 90% after 71 s, and the last after 107 s. Before [borrowing](borrowed-blocks.md), half took 58 s. After the cut, half took 21 s and all 33.
+Half of the empty replicas held the newest block after 29 s, 90% after 71 s, and the last after 107 s. Before [borrowing](borrowed-blocks.md), half of a whole zone of 15 took 58 s. After the cut, half took 21 s and all 33.
 
 ### Where the time went
 
@@ -89,7 +89,7 @@ This compares a zone's absence here with the step of the 45 at which a gateway h
 1. **The hosts were worse.** A replica that was 67% busy at the peak among 45 was 86% busy here, and ten of those points were stolen. So each fork benched replicas and refused calls, which made the worst seconds.
    We cannot tell whether our own machines were each other's noisy neighbours.
 2. **The front was too thin.** Beside the two slowed gateways, three or four lost 25 to 45% of their time, and the sound ones took up to 12,000 requests/s. With part of a zone away, the clients of one half of the gateways had a p99 of 330 ms, and those of the other half 535.
-3. **Sealing fell behind,** so disks gave up runs, and gateways needed over twice as many blocks from the archive. A reader then found two faults in that day's overlapped sealing. That they are the whole cause is not shown.
+3. **Sealing fell behind,** so disks gave up runs, and gateways needed over twice as many blocks from the archive. Two faults of the overlapped sealing were then mended, but [the likelier cause](borrowed-blocks.md) is that emptied replicas keep their turns and cut nothing, and their stand-ins wait long. That is not mended. The 45 had no emptied zone.
 4. **The direct client** made each replica poll, for about 170 more packets a second. Coordinator nodes of two cores were 60 to 70% busy, and a proof took 15 to 22 ms even with all five up.
 
 The load client and the build also differ from the first run's, so a regression in either is not excluded.
