@@ -24,7 +24,7 @@ One run at 250,000 had a median tip lag of 748 ms, against about 50 in the other
 
 ## Trials
 
-These are single turns of 5 s, with `cbeac590` or an earlier form of it. They show costs, and are too short to show that a rate is carried.
+These are single turns of 5 s in one fleet, after a first warm-up of 22 s. A patch that was not kept set each turn's rate, client threads, warm connections and round, gave each client thread one gateway, and pinned threads with `taskset`. They show costs, and are too short to show that a rate is carried.
 
 | Trial | Result | Kept |
 | --- | --- | --- |
