@@ -42,6 +42,29 @@ These are single turns of 5 s in one fleet, after a first warm-up of 22 s. A pat
 
 Not tried: io_uring, evening out the gateway's loops, and a gateway that lets a connection change its loop.
 
+## The gateway's collector, and other splits
+
+These runs of `f90c1d5c` changed no default. The host took cores in six of the eight, so their waits cannot rank the settings. No answer was wrong or stale.
+Those at 300,000 lasted 15 s after 30 s of warm-up, and the others 30 s after 40 s. All but the first gave the gateway `-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4`.
+The parallel collector had eight threads, huge pages, `-XX:MetaspaceSize=128m`, and a fixed heap of 2 GiB, half of it young. Pauses include the warm-up's.
+
+| Requests/s | Gateways × threads; client threads | Gateway's collector | Cores stolen | p99 in the worst 10 s | Young pauses, median and longest in ms: gateway; replicas |
+| --- | --- | --- | --- | --- | --- |
+| 300,000 | 1 × 14; 14 (the defaults) | ZGC, 1 GiB | 9.6 | over 1% failed | not logged; 14 and 47 |
+| 300,000 | 1 × 13; 10 | ZGC, 4 GiB | 6.1 | over 1% failed | not logged; 13 and 70 |
+| 300,000 | 1 × 18; 10 | ZGC, 4 GiB | 4.2 | over 1% failed | not logged; 8 and 45 |
+| 300,000 | 1 × 13; 10 | Parallel | 2.9 | 1,032 ms | 15 and 35; 10 and 73 |
+| 300,000 | 2 × 6; 11 | Parallel | 2.8 | 179 ms | 22 and 47; 10 and 43 |
+| 225,000 | 2 × 6; 11 | Parallel | 5.7 | 48 ms | 14 and 29; 6 and 29 |
+| 225,000 | 2 × 6; 11 | Parallel | 0.0 | 7.9 ms | 7.8 and 14; 2.8 and 23 |
+| 225,000 | 2 × 6; 11 | Parallel | 0.0 | 7.4 ms | 7.2 and 18; 2.6 and 19 |
+
+- **Wrong guess:** that ZGC with 1 GiB stalls allocation. It logged no stall and took 0.2 cores, though that run answered only about 180,000 requests/s.
+- The parallel collector was not kept. Its young pauses alone take most of the 10 ms, and one full collection, forced during the fourth row's warm-up, took 105 ms. None came by itself.
+  The two quiet runs lie between the defaults' figures at 200,000 and 250,000, so they show no clear gain.
+- Ten client threads were full at 300,000 in the third row.
+- The median tip lag was 590 to 820 ms in every run with stolen cores, and about 45 ms in the other two. So the host may also explain the 748 ms above.
+
 ## Starting on two cores
 
 `up` took 53 s to its first answer on two busy cores, which is 105 s of processor time in eleven JVMs. With three replicas and only the quick compiler it took 28 and 29 s.
