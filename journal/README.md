@@ -200,6 +200,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The first check of the new query path](check-of-the-new-path.md) | Testers found a loss and three kinds of wrong answer, of which one case is left. It lists what is unexplained, the tests that became weaker, and the missed targets. |
 | [Three zones and one cell](three-zones-and-a-cell.md) | Against a real bucket's habits, 45 replicas carried three of five losses of a zone within 300 ms. One cell carried 2,700 requests/s for each replica. |
 | [Three zones, a cut and the highest rate](three-zones-to-the-limit.md) | 45 replicas lost a zone three times at a p99 of about 210 ms, and carried the rate for each of 240. A cut showed a bug in benching. 180 replicas behind a thin front had 651 ms. |
+| [The check of borrowing, hubs, records and pipes](check-of-borrowing-and-hubs.md) | Testers found two new ways to lose data, which are gone, and an older one that is open. |
 | [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
