@@ -219,3 +219,8 @@ The same hosts then carry a young ledger with logs, which has never run on them.
 
 Since cells became smaller, no zone has had more than one on real hosts, and the only return of many replicas failed. Do 180 replicas, the fewest that give each of three zones two cells, carry a pause, a return with empty disks and a cut at the target's rate?
 Their gateways take as many requests each as those planned for 400, and a tenth of them are slowed. The run also tries the fixes for benching, borrowed blocks and starved gateways, for a third of the cost of finding a fault at full size.
+
+## The question of the full size
+
+Does the final design carry 180,000 and 360,000 requests/s on 400 replicas, through a zone's loss, its return, and a return with empty disks, if the hosts in front have room? The 180 left open whether they missed for lack of gateways or for noisy hosts.
+So a surviving gateway now takes 7,000 requests/s, as those of the 45 did, and no client asks replicas directly. At the end the same hosts lose 60% of the replicas, and carry the fast ledger. No smaller fleet has four cells in a zone, or this load on the coordinator and the archive.
