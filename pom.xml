@@ -5,7 +5,7 @@
 
   <groupId>tipfleet</groupId>
   <artifactId>tipfleet-parent</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>Ledger read replicas that give the same answer from any server.</description>
 

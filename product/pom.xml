@@ -6,7 +6,7 @@
   <parent>
     <groupId>tipfleet</groupId>
     <artifactId>tipfleet-parent</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
 
   <artifactId>tipfleet</artifactId>

@@ -3,4 +3,4 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [coordinator.yaml, feed.yaml, replica.yaml, gateway.yaml]
 images:
-  - {name: tipfleet, newName: registry.example/tipfleet, newTag: 0.8.0}
+  - {name: tipfleet, newName: registry.example/tipfleet, newTag: 0.9.0}
