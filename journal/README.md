@@ -4,6 +4,25 @@ Each entry records one design decision: the problem, the options that were tried
 were wrong. An entry describes the code of its day, and is not kept up to date; [docs/](../docs) describes today's. Versions before
 0.4.0 appear only here. P1 to P5 are [the promises](../docs/promises.md).
 
+## Read these first
+
+These ten explain the main design, and how it is checked.
+
+| | Entry | It answers |
+| --- | --- | --- |
+| 1 | [Tip order](tip-order.md) | What does "never an older block" mean when the ledger forks? |
+| 2 | [Polls](polls.md) | How does a read prove its tip without trusting a clock? |
+| 3 | [Silence never moves the head](no-timer.md) | Why must a publisher say where a fork ends? |
+| 4 | [Recovery](coordinator-recovery.md) | How does the coordinator come back from old or empty disks? |
+| 5 | [Sharing history](sharing-history.md) | How do small disks serve a history that grows for ever? |
+| 6 | [Pushing blocks](pushing-blocks.md) | How does a 25 MB block reach 400 replicas? |
+| 7 | [Hedging](hedging.md) | Why does the fleet have a gateway of its own? |
+| 8 | [Clocked links](clocked-links.md) | Why are packets the limit on small machines, and what rations them? |
+| 9 | [Checking the promises](checking-the-promises.md) | How is a run shown to have kept them? |
+| 10 | [Where the time goes](where-the-time-goes.md) | What happens on 400 real machines when a zone is lost? |
+
+The rest of this page lists every entry by subject, and then [the bugs](#bugs).
+
 **Replaced** marks a mechanism that is gone, and names the entry that took its place. In entries from before [tip leases](leases.md), a
 "lease" is what the manual now calls a replica lease, which up to 0.4.0 also let a replica answer without asking anybody.
 
@@ -16,7 +35,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The end of a burst](end-of-a-burst.md) | Only a publisher's own silence ended a fork early. **Replaced** by [no timer](no-timer.md). |
 | [What a fleet cannot know](what-a-fleet-cannot-know.md) | Why some cases of a lost ledger stay as they are. |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
-| [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. |
+| [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. |
 | [Replays and returns](replays-and-returns.md) | A pipe's known blocks move nothing and withdraw nothing. One that is off the head's branch is reported. |
 | [The fast ledger](fast-ledger.md) | A record takes three round trips, a slow one is repeated, and publishers do not wait for each block. |
 | [A record in one round trip](a-record-in-one-round-trip.md) | Reading ahead spoiled a backup, and listing the claims early trusted a clock, so both were **undone**. The relay's pace keeps tip lag above 0.7 s. |
@@ -28,7 +47,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Benching less](benching-less.md) | Long probations kept over 1% of the fleet out and bought no lag. A late replica now returns as soon as it has caught up. |
 | [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
 | [Whole branches](whole-branches.md) | Staged blocks join the tree in one event, so the tip crosses a fork in one step. |
-| [Bursts and returns](bursts-and-returns.md) | A fork that is no higher than the head waits for its next block, and a block that the ledger returns to gets a new order. |
+| [Bursts and returns](bursts-and-returns.md) | A fork that is no higher than the head waits for its next block, and a block that the ledger returns to gets a new order. Its timer is **replaced** by [none](no-timer.md). |
 | [Two copies](two-copies.md) | A post is answered when a replica has the block too, or failing that the archive. |
 | [Leased reads](leased-reads.md) | Of four ways to move the tip under read leases, a scheduled handover won. **Replaced** by [polls](polls.md). |
 | [Lease against confirm](lease-against-confirm.md) | Leases hid elections from clients, and became the default of two read modes. Both are **replaced** by [polls](polls.md). |
@@ -167,6 +186,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [The feature level](feature-level.md) | A number in the chain turns on new rules and formats. Each handshake names what its ends support, and keeps old releases out. |
+| [The formats of 0.9.0](formats-of-0.9.0.md) | The commit that brought each, and what it does beside 0.8.0. |
 | [Zones](zones.md) | Each zone has its own trees and its own copy of history. A slow or lossy zone is told apart by comparing it with the others, and then treated as dead. |
 | [Regions](regions.md) | Each region has its own fleet, and a client carries its order in a header. Where that cannot tell, the fleet refuses. |
 | [A token in place of a block's name](ledger-token.md) | A token names the fleet since its last restore, which polls prove with the tip. A fleet's own token passes at once. |
