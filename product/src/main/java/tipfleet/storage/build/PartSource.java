@@ -20,6 +20,11 @@ interface PartSource {
         return true;
     }
 
+    /** Whether standing in for another replica costs little beside this one's own build. Then a slow build is no reason to wait longer. */
+    default boolean isCheapToStandIn() {
+        return false;
+    }
+
     /** How many parts are worth building in one go. */
     int batchSize();
 

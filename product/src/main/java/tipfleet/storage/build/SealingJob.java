@@ -77,6 +77,7 @@ public final class SealingJob {
     private long spreadNanos;
     private long buildNanos;
     private boolean takesTurns;
+    private boolean staysFirst;
     private boolean waiting;
     private long waitingSinceNanos;
     private long listedNanos;
@@ -112,7 +113,12 @@ public final class SealingJob {
 
     /** This replica's turn at sealing the runs. */
     int turn(Duties present) {
-        return present.turn(runs.getFirst().run().mark());
+        return staysFirst ? 0 : present.turn(runs.getFirst().run().mark());
+    }
+
+    /** Keeps the first turn at sealing whatever later rosters say, since a successor would have to archive the targets all over again. */
+    void stayFirst() {
+        staysFirst = true;
     }
 
     boolean isSealed() {
@@ -239,7 +245,8 @@ public final class SealingJob {
     }
 
     private boolean isDue(int turn, long waitedNanos) {
-        return turn != Duties.NEVER && turn <= waitedNanos / patienceNanos();
+        long turnNanos = source.isCheapToStandIn() ? timing.patience().toNanos() : patienceNanos();
+        return turn != Duties.NEVER && turn <= waitedNanos / turnNanos;
     }
 
     /** Others take about as long to build their parts as this replica did. */

@@ -127,7 +127,11 @@ public final class SegmentSealer {
             job = new SealingJob(
                     runs, salted, source, cut -> planned.with(segment, salted, cut), archived, catalogs, files, timing);
             plannedNanos = timing.clock().getAsLong();
-            toArchive.set(duties.isActive() && job.turn(duties) == 0 && !job.isSealed() ? source : null);
+            boolean isSealer = duties.isActive() && job.turn(duties) == 0 && !job.isSealed();
+            toArchive.set(isSealer ? source : null);
+            if (isSealer) {
+                job.stayFirst();
+            }
         }
         // Nobody waits for a replica that is catching up, and it needs its core for blocks.
         boolean urgent = (pressure.sealingOverdue && duties.isActive()) || budget.isFull();

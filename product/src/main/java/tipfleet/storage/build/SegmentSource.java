@@ -75,6 +75,12 @@ final class SegmentSource implements PartSource {
         return finalBlocks.stream().noneMatch(blocks::isBorrowed);
     }
 
+    /** A stand-in has cut the part already, unless no replica keeps it. One pass over the blocks cuts all such parts. */
+    @Override
+    public boolean isCheapToStandIn() {
+        return true;
+    }
+
     @Override
     public int batchSize() {
         return Integer.MAX_VALUE;

@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.storage.store.Stores.task;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,12 +88,5 @@ class OverlappedSealingTest {
         fleet.skippedTasks.add(Upkeep.SEAL);
         fleet.grow(8);
         return fleet;
-    }
-
-    private static Upkeep.Task task(BlockStore store, String name) {
-        return store.upkeep().tasks().stream()
-                .filter(task -> task.name().equals(name))
-                .findFirst()
-                .orElseThrow();
     }
 }

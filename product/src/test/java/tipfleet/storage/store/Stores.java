@@ -89,6 +89,13 @@ public final class Stores {
         }
     }
 
+    static Upkeep.Task task(BlockStore store, String name) {
+        return store.upkeep().tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** The check, allowed to wait for owners and the archive. */
     static Runnable waiting(Runnable check) {
         return () -> QueryReads.waiting(System.nanoTime() + Archives.TIMEOUT.toNanos(), () -> {
