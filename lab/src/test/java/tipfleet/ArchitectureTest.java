@@ -43,6 +43,9 @@ class ArchitectureTest {
             Set.of("history"),
             Set.of("store"));
 
+    private static final List<Set<String>> INGEST_LAYERS = List.of(
+            Set.of("publish", "nodeclient", "trie"), Set.of("feed", "blockcheck"), Set.of("reader"), Set.of("follow"));
+
     @Test
     void dependenciesPointTowardTheLedgerAndTheProtocol() {
         assertThat(upwardUses("tipfleet.", LAYERS)).isEmpty();
@@ -51,6 +54,11 @@ class ArchitectureTest {
     @Test
     void storageIsBuiltUpFromFilesToTheStore() {
         assertThat(upwardUses("tipfleet.storage.", STORAGE_LAYERS)).isEmpty();
+    }
+
+    @Test
+    void followingIsBuiltUpFromANodesReplies() {
+        assertThat(upwardUses("tipfleet.ingest.", INGEST_LAYERS)).isEmpty();
     }
 
     @Test

@@ -12,7 +12,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.replica.Priorities;
+import tipfleet.serving.background.Priorities;
 import tipfleet.storage.archive.Archive;
 
 @Command(name = "coordinator", description = "Run one of the nodes that agree on the tip.")

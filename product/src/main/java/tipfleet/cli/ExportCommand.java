@@ -25,7 +25,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Parallel;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.replica.ChainFile;
+import tipfleet.serving.importing.ChainFile;
 import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.blockjson.BlockJson;

@@ -3,8 +3,8 @@ package tipfleet.cli;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tipfleet.ingest.follow.ChainRules;
-import tipfleet.ingest.follow.ReadSettings;
+import tipfleet.ingest.blockcheck.ChainRules;
+import tipfleet.ingest.reader.ReadSettings;
 
 /** How to read an Ethereum node. */
 final class ReadOptions {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.serving.importing.ImportStalls;
 import tipfleet.serving.replica.ReplicaSettings;
 import tipfleet.storage.store.StoreSettings;
 
@@ -89,6 +90,6 @@ public final class ReplicaOptions {
                 idle.timeout(),
                 drainTime,
                 serveLost.isChosen(),
-                drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
+                drills || stallOneIn > 0 ? new ImportStalls.Drills(stallOneIn, stall) : null);
     }
 }

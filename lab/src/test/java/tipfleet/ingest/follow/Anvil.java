@@ -18,7 +18,10 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
-import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.ingest.blockcheck.TransactionType;
+import tipfleet.ingest.nodeclient.ReplyFields;
+import tipfleet.ingest.nodeclient.ScriptedServer;
+import tipfleet.ingest.nodeclient.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.protocol.ledger.Account;
@@ -34,12 +37,12 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A real Ethereum node that mines only when told to. */
-final class Anvil implements AutoCloseable {
+public final class Anvil implements AutoCloseable {
     /** The first funded account. */
-    static final String SENDER = "0xf39fd6e51aad88f6f4ce6ab8827279cfffb92266";
+    public static final String SENDER = "0xf39fd6e51aad88f6f4ce6ab8827279cfffb92266";
 
     /** What {@link #create} sends along. */
-    static final long VALUE = 3_000;
+    public static final long VALUE = 3_000;
 
     private static final Set<String> CHANGES_CHAIN =
             Set.of("evm_mine", "anvil_mine", "anvil_rollback", "anvil_reorg", "evm_revert");
@@ -48,7 +51,7 @@ final class Anvil implements AutoCloseable {
     final Set<String> addresses = new TreeSet<>();
 
     /** Every transaction that was sent, on any branch. */
-    final List<String> transactions = new ArrayList<>();
+    public final List<String> transactions = new ArrayList<>();
 
     /** By hash, the random transactions whose contract pays someone or logs a token's transfer, unless it reverts. */
     final Map<String, Payout> payouts = new HashMap<>();
@@ -69,7 +72,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** As chains before the London fork need. */
-    boolean payByGasPrice;
+    public boolean payByGasPrice;
 
     /** Leads to it through {@link #answer}. */
     final URI url;
@@ -86,7 +89,7 @@ final class Anvil implements AutoCloseable {
     private final List<String> senders;
     private long time = 2_000_000_000;
 
-    Anvil(Path folder, String... options) throws IOException {
+    public Anvil(Path folder, String... options) throws IOException {
         int port = FreePorts.findRange(1);
         List<String> command = new ArrayList<>(List.of(
                 EthereumPrograms.anvil().toString(), "--no-mining", "--silent", "--port", Integer.toString(port)));
@@ -104,7 +107,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** Sends the call once. Throws its error as an {@link RpcError}. */
-    JsonNode call(String method, Object... params) {
+    public JsonNode call(String method, Object... params) {
         return call(RpcCall.of(method, params));
     }
 
@@ -123,7 +126,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** A {@link ScriptedServer}'s script that passes every call on. */
-    JsonNode answer(String method, JsonNode params) {
+    public JsonNode answer(String method, JsonNode params) {
         return call(new RpcCall(method, params == null ? List.of() : params));
     }
 
@@ -147,7 +150,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** Every account that it knows of, as of that block. */
-    Map<Address, Account> state(Hash block) throws IOException {
+    public Map<Address, Account> state(Hash block) throws IOException {
         addresses.addAll(dumpState().get("accounts").propertyNames());
         Map<String, String> at = Map.of("blockHash", block.toString());
         return addresses.stream()
@@ -160,7 +163,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** Sends a transaction, by default from {@link #SENDER}. */
-    void send(Map<String, Object> fields) {
+    public void send(Map<String, Object> fields) {
         Map<String, Object> transaction = new HashMap<>(Map.of("from", SENDER, "gas", "0x30000"));
         if (payByGasPrice) {
             transaction.put("gasPrice", "0x77359400");
@@ -170,12 +173,12 @@ final class Anvil implements AutoCloseable {
     }
 
     /** Runs the code as a new contract's constructor. */
-    void create(String code) {
+    public void create(String code) {
         send(Map.of("data", "0x" + code, "value", Quantity.format(VALUE)));
     }
 
     /** Sends the deposit with which an OP Stack block begins. Its prices are all zero. */
-    void sendL1Attributes() {
+    public void sendL1Attributes() {
         JsonNode prices = ScriptedServer.json(
                 """
             {'sourceHash':'%s','from':'0xdeaddeaddeaddeaddeaddeaddeaddeaddead0001','to':'%s','mint':'0x0','value':'0x0',
@@ -188,7 +191,7 @@ final class Anvil implements AutoCloseable {
     }
 
     /** Mines what was sent. A time of its own gives each block a hash of its own. */
-    synchronized void mine() {
+    public synchronized void mine() {
         time = Math.max(time, ReplyFields.number(call("eth_getBlockByNumber", "latest", false), "timestamp") + 1);
         call("evm_mine", time++);
     }
@@ -197,12 +200,12 @@ final class Anvil implements AutoCloseable {
         return Quantity.parseLong(call("eth_blockNumber").stringValue());
     }
 
-    synchronized String headHash() {
+    public synchronized String headHash() {
         return call("eth_getBlockByNumber", "latest", false).get("hash").stringValue();
     }
 
     /** Mines blocks of up to four random transactions. The last funded account is left as genesis made it. */
-    synchronized void mine(int blocks, Random random) {
+    public synchronized void mine(int blocks, Random random) {
         for (int i = 0; i < blocks; i++) {
             for (int count = random.nextInt(5); count > 0; count--) {
                 send(random);

@@ -1,7 +1,7 @@
 package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
 
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -11,14 +11,14 @@ import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 
 /** The programs that these tests run. */
-final class EthereumPrograms {
+public final class EthereumPrograms {
     /** The npm project with the wallet test and anvil. */
     static final Path WALLETS = Path.of(System.getProperty("tipfleet.home", "."), "lab/src/test/wallets");
 
     private EthereumPrograms() {}
 
     /** Starts {@code tipfleet follow} for a local fleet. */
-    static Child follower(LocalFleet fleet, Object rpc, String... options) throws IOException {
+    public static Child follower(LocalFleet fleet, Object rpc, String... options) throws IOException {
         List<String> arguments = new ArrayList<>(List.of("--rpc", rpc.toString()));
         arguments.addAll(List.of(options));
         return startBeside(fleet, Installation.command("tool", "follow"), arguments);

@@ -3,22 +3,22 @@ package tipfleet.ingest.follow;
 import tipfleet.protocol.ledger.Address;
 
 /** Pieces of contract code, in hex, that can be put one after another. */
-final class Evm {
+public final class Evm {
     /** CREATE a second contract with the call's value. */
-    static final String CREATE_CHILD = "60008034f050";
+    public static final String CREATE_CHILD = "60008034f050";
 
     /** The start of a contract that does nothing when it is paid. */
-    static final String RETURN_IF_PAID = "3415600657005b";
+    public static final String RETURN_IF_PAID = "3415600657005b";
 
-    static final String LOG_A_MEBIBYTE = "621000005fa0";
+    public static final String LOG_A_MEBIBYTE = "621000005fa0";
 
     /** SSTORE the contract's balance in slot 0. */
-    static final String STORE_BALANCE = "475f55";
+    public static final String STORE_BALANCE = "475f55";
 
-    static final String REVERT = "600080fd";
+    public static final String REVERT = "600080fd";
 
     /** SELFDESTRUCT in its own favour. */
-    static final String DESTROY_SELF = "30ff";
+    public static final String DESTROY_SELF = "30ff";
 
     private static final String PUSH_TRANSFER_EVENT =
             "7fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
@@ -26,33 +26,33 @@ final class Evm {
     private Evm() {}
 
     /** CALL with the call's value, and carry on if that fails. */
-    static String pay(Address payee) {
+    public static String pay(Address payee) {
         return "600080808034" + push(payee) + "5af150";
     }
 
     /** CALL with the contract's whole balance. */
-    static String payAll(Address payee) {
+    public static String payAll(Address payee) {
         return "600080808047" + push(payee) + "5af150";
     }
 
     /** CALL with no value. */
-    static String call(Address contract) {
+    public static String call(Address contract) {
         return "600080808080" + push(contract) + "5af150";
     }
 
     /** CALL with one wei. */
-    static String payOneWei(Address payee) {
+    public static String payOneWei(Address payee) {
         return "60008080806001" + push(payee) + "5af150";
     }
 
     /** CREATE a contract with the call's value, whose constructor is that code, of up to 32 bytes. */
-    static String createChild(String code) {
+    public static String createChild(String code) {
         int bytes = code.length() / 2;
         return "%02x%s60005260%02x60%02x34f050".formatted(0x5f + bytes, code, bytes, 32 - bytes);
     }
 
     /** The start of a contract: a loop of STATICCALLs, each with the same 128 KiB of memory as its input. */
-    static String callWithLargeInput(int times) {
+    public static String callWithLargeInput(int times) {
         return "61%04x5b5f5f620200005f61beef5afa50600190038060035750".formatted(times);
     }
 
@@ -60,7 +60,7 @@ final class Evm {
         return push(account) + "3160005260206000f3";
     }
 
-    static String selfDestruct(Address heir) {
+    public static String selfDestruct(Address heir) {
         return push(heir) + "ff";
     }
 
@@ -70,7 +70,7 @@ final class Evm {
     }
 
     /** ERC-20's event, from the caller. */
-    static String logTransfer(Address payee, int amount) {
+    public static String logTransfer(Address payee, int amount) {
         return "63%08x600052".formatted(amount) + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60206000a3";
     }
 
@@ -84,7 +84,7 @@ final class Evm {
     }
 
     /** ERC-721's event of the same name. */
-    static String logNftTransfer(Address payee) {
+    public static String logNftTransfer(Address payee) {
         return "6007" + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60006000a4";
     }
 

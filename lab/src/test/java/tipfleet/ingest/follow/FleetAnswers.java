@@ -2,7 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Gatherers;
+import tipfleet.ingest.blockcheck.CheckedHeader;
+import tipfleet.ingest.nodeclient.ReplyFields;
+import tipfleet.ingest.trie.Rlp;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;

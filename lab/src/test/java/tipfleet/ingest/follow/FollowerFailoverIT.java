@@ -2,7 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.ingest.nodeclient.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 import tools.jackson.databind.JsonNode;
 

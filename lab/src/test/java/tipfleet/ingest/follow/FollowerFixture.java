@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.ingest.nodeclient.ScriptedServer;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;

@@ -2,7 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.ingest.nodeclient.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 
 /** The node leaves the head for a block that the fleet cannot make its tip. */

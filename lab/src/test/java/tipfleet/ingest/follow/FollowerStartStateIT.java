@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.nodeclient.NodeClient;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.storage.ethereum.Quantity;

@@ -2,13 +2,13 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.ingest.nodeclient.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Hash;
 import tools.jackson.databind.JsonNode;

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tipfleet.ingest.nodeclient.ScriptedServer;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.Installation;
 

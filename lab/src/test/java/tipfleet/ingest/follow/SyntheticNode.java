@@ -1,12 +1,16 @@
 package tipfleet.ingest.follow;
 
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
-import static tipfleet.ingest.follow.ScriptedServer.json;
+import static tipfleet.ingest.nodeclient.ScriptedServer.JSON;
+import static tipfleet.ingest.nodeclient.ScriptedServer.json;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tipfleet.ingest.blockcheck.CheckedHeader;
+import tipfleet.ingest.blockcheck.TransactionType;
+import tipfleet.ingest.trie.Rlp;
+import tipfleet.ingest.trie.TrieRoot;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
@@ -22,9 +26,9 @@ import tools.jackson.databind.node.StringNode;
  * A node that answers from memory, far faster than anvil. In each block after the first, two senders pay one wei to a
  * new account each, at a gas price of one wei.
  */
-final class SyntheticNode {
-    static final int SENDERS = 2;
-    static final long FUNDS = 1_000_000_000_000_000L;
+public final class SyntheticNode {
+    public static final int SENDERS = 2;
+    public static final long FUNDS = 1_000_000_000_000_000L;
 
     private static final long GAS = 21_000;
     private static final Address MINER = new Address(1, 0, 0);
@@ -34,17 +38,17 @@ final class SyntheticNode {
     private final List<Replies> chain = new ArrayList<>();
     private final Map<String, Integer> heights = new HashMap<>();
 
-    SyntheticNode(int blocks, Hash firstStateRoot) {
+    public SyntheticNode(int blocks, Hash firstStateRoot) {
         for (int height = 0; height <= blocks; height++) {
             mine(height, firstStateRoot);
         }
     }
 
-    static Address sender(int index) {
+    public static Address sender(int index) {
         return new Address(2, 0, index);
     }
 
-    JsonNode answer(String method, JsonNode params) {
+    public JsonNode answer(String method, JsonNode params) {
         return switch (method) {
             case "eth_chainId" -> StringNode.valueOf("0x539");
             case "web3_clientVersion" -> StringNode.valueOf("synthetic");

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.nodeclient.NodeClient;
+import tipfleet.ingest.nodeclient.NodeException;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Haproxy;

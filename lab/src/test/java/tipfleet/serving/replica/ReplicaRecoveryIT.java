@@ -23,6 +23,7 @@ import tipfleet.lab.synthetic.Publisher;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.Folders;
+import tipfleet.serving.importing.PeerApi;
 import tools.jackson.databind.JsonNode;
 
 @Tag("long")

@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import tipfleet.ingest.nodeclient.NodeException;
 import tipfleet.protocol.ledger.BlockHeader;
 
 /** A branch was posted up to a block that the fleet has served before and given up, so its post moved nothing. */

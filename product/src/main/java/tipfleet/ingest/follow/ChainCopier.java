@@ -12,18 +12,28 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.ingest.follow.CatchUp.Stride;
-import tipfleet.ingest.follow.CheckedBlock.FeeMembers;
-import tipfleet.ingest.follow.EthereumNode.Status;
+import tipfleet.ingest.blockcheck.ChainRules;
+import tipfleet.ingest.blockcheck.CheckedBlock.FeeMembers;
 import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
 import tipfleet.ingest.follow.Sighting.Stance;
-import tipfleet.ingest.follow.StartState.FirstPart;
+import tipfleet.ingest.nodeclient.NodeClient;
+import tipfleet.ingest.nodeclient.NodeException;
 import tipfleet.ingest.publish.BranchPoster;
 import tipfleet.ingest.publish.DeepBranch;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
+import tipfleet.ingest.reader.AnvilEdits;
+import tipfleet.ingest.reader.BranchReader;
+import tipfleet.ingest.reader.CatchUp;
+import tipfleet.ingest.reader.CatchUp.Stride;
+import tipfleet.ingest.reader.EthereumNode;
+import tipfleet.ingest.reader.EthereumNode.Status;
+import tipfleet.ingest.reader.Marks;
+import tipfleet.ingest.reader.StartState;
+import tipfleet.ingest.reader.StartState.FirstPart;
+import tipfleet.ingest.reader.StateCheck;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.PostTerms;
 import tipfleet.protocol.ledger.Block;
@@ -56,7 +66,7 @@ final class ChainCopier {
     /** The last head whose rival has been read whole. Reading it again, after a post that failed, is no progress. */
     private @Nullable BlockHeader rivalReadFor;
 
-    /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
+    /** Throws {@code UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
     ChainCopier(
             NodeClient client,
             long chainId,

@@ -1,6 +1,7 @@
 package tipfleet.ingest.follow;
 
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.reader.StartState;
 
 /** What the loops of all nodes share about the fleet. Each part is safe for any thread. */
 record FleetSide(

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tipfleet.ingest.follow.Sighting.Stance;
+import tipfleet.ingest.nodeclient.NodeException;
+import tipfleet.ingest.reader.NodeHeaders;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -26,13 +28,6 @@ final class FleetTree {
 
     /** Blocks that are further apart are mined on demand, and their spacing says nothing about a node's health. */
     private static final long LONGEST_INTERVAL_SECONDS = 20;
-
-    /** The node's chain. */
-    interface Headers {
-        BlockHeader header(long height) throws InterruptedException;
-
-        BlockHeader header(Hash hash) throws InterruptedException;
-    }
 
     sealed interface Gap {}
 
@@ -115,7 +110,7 @@ final class FleetTree {
         return block == null ? lowest : block.height();
     }
 
-    Gap gapTo(BlockHeader nodeHead, Headers node) throws InterruptedException {
+    Gap gapTo(BlockHeader nodeHead, NodeHeaders node) throws InterruptedException {
         if (!covers(nodeHead.height())) {
             return new NodeFarBehind();
         } else if (headBranch.contains(nodeHead.hash())) {
@@ -134,7 +129,7 @@ final class FleetTree {
     }
 
     /** Goes by parent hash, never by height, so the result is one branch even if the node forks meanwhile. */
-    private Gap walkDown(long top, BlockHeader nodeHead, Headers node) throws InterruptedException {
+    private Gap walkDown(long top, BlockHeader nodeHead, NodeHeaders node) throws InterruptedException {
         BlockHeader block = nodeHead.height() <= top ? nodeHead : node.header(top);
         Deque<BlockHeader> missing = new ArrayDeque<>();
         while (!blocks.containsKey(block.hash())) {

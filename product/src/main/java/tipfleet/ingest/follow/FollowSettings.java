@@ -3,6 +3,7 @@ package tipfleet.ingest.follow;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import tipfleet.ingest.reader.ReadSettings;
 import tipfleet.runtime.os.SetupException;
 
 /**

@@ -1,7 +1,9 @@
 package tipfleet.ingest.follow;
 
 import java.util.Optional;
+import tipfleet.ingest.nodeclient.NodeException;
 import tipfleet.ingest.publish.LedgerView;
+import tipfleet.ingest.reader.EthereumNode;
 import tipfleet.protocol.chain.RewindPermit;
 import tipfleet.protocol.chain.RewindRules;
 import tipfleet.protocol.ledger.BlockHeader;

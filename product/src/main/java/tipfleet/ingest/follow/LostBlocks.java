@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
+import tipfleet.ingest.nodeclient.NodeException;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;

@@ -2,6 +2,7 @@ package tipfleet.ingest.follow;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import tipfleet.ingest.reader.EthereumNode;
 import tipfleet.protocol.ledger.BlockHeader;
 
 /** How much of a deep branch the feeds have, so that a failed round does not begin again. Belongs to one {@link ChainCopier}. */

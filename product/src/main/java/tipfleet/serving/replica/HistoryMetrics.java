@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import tipfleet.runtime.os.Metrics;
+import tipfleet.serving.background.UpkeepThreads;
 import tipfleet.serving.peer.SearchLinks;
 import tipfleet.storage.duty.HistoryCounters;
 import tipfleet.storage.store.BlockStore;

@@ -2,6 +2,7 @@ package tipfleet.serving.replica;
 
 import io.netty.channel.EventLoopGroup;
 import tipfleet.runtime.net.Transport;
+import tipfleet.serving.background.Priorities;
 
 /** A replica's event loops. They are apart so that neither block bytes nor a cold read can delay a renewal. */
 public record ReplicaLoops(EventLoopGroup control, EventLoopGroup relay, EventLoopGroup queries)

@@ -5,6 +5,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.control.Seats;
+import tipfleet.serving.importing.ImportStalls;
 import tipfleet.storage.store.StoreSettings;
 
 /**
@@ -28,12 +29,4 @@ public record ReplicaSettings(
         Duration idleTimeout,
         Duration drainTime,
         boolean serveLost,
-        @Nullable Drills drills) {
-
-    /**
-     * Faults made on purpose. Any value turns on the route that stalls imports.
-     *
-     * @param stallOneIn stalls one import in this many, at random; 0 for none
-     */
-    public record Drills(int stallOneIn, Duration stall) {}
-}
+        ImportStalls.@Nullable Drills drills) {}

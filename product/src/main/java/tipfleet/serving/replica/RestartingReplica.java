@@ -11,7 +11,7 @@ import tipfleet.serving.http.QueryServer;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.store.StoreRewind;
 
-/** A replica that starts again within its process whenever its {@link FolderGuard} asks, since nothing else may restart it. */
+/** A replica that starts again within its process whenever its {@code FolderGuard} asks, since nothing else may restart it. */
 public final class RestartingReplica implements AutoCloseable {
     private final ReplicaSettings settings;
     private final Network network;

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import tipfleet.ingest.follow.FleetTree.Gap;
 import tipfleet.ingest.follow.Sighting.Stance;
+import tipfleet.ingest.reader.NodeHeaders;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
@@ -193,7 +194,7 @@ class BranchChoiceSimulationTest {
             return MILLISECONDS.toNanos(tick * TICK_MILLIS);
         }
 
-        private final class SimulatedNode implements FleetTree.Headers {
+        private final class SimulatedNode implements NodeHeaders {
             Health health = Health.WELL;
             BlockHeader at = ledger;
             BranchChoice.Node sightings;

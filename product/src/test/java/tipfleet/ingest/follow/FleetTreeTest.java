@@ -10,6 +10,7 @@ import tipfleet.ingest.follow.FleetTree.Missing;
 import tipfleet.ingest.follow.FleetTree.NodeFarBehind;
 import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
+import tipfleet.ingest.reader.NodeHeaders;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
@@ -88,7 +89,7 @@ class FleetTreeTest {
         return fleet.gapTo(node.head(), node);
     }
 
-    private record Branch(List<BlockHeader> blocks) implements FleetTree.Headers {
+    private record Branch(List<BlockHeader> blocks) implements NodeHeaders {
         Branch fork(int lastShared, char name, int headHeight) {
             List<BlockHeader> chain = new ArrayList<>(range(0, lastShared));
             for (int height = lastShared + 1; height <= headHeight; height++) {

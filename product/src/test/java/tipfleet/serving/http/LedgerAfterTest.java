@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
-import tipfleet.ingest.follow.ScriptedServer;
+import tipfleet.ingest.nodeclient.ScriptedServer;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.serving.admission.TipGate.Refused;
