@@ -13,7 +13,7 @@ record Job(String name, Kind kind, int cores, int seconds, List<String> command)
         /** Maven's checks, which may need the network. */
         LINT,
         TESTS,
-        /** Tests that time the fleet. They get every core. */
+        /** Tests that time the fleet. They go last, in lanes so wide that most of their cores idle. */
         ALONE
     }
 

@@ -36,6 +36,9 @@ final class Plan {
     private static final int FLEET_CORES = 4;
     private static final int FLEET_SECONDS = 40;
 
+    /** Twice what a chaos run needs to leave its nodes the optimising compiler. */
+    private static final int ALONE_CORES = 16;
+
     private record Size(int seconds, int cores) {}
 
     private final Path home;
@@ -108,7 +111,7 @@ final class Plan {
 
     private Job job(String name, Kind kind, List<String> command) {
         Size size = size(name);
-        return new Job(name, kind, kind == Kind.ALONE ? Integer.MAX_VALUE : size.cores(), size.seconds(), command);
+        return new Job(name, kind, kind == Kind.ALONE ? ALONE_CORES : size.cores(), size.seconds(), command);
     }
 
     private Size size(String name) {
