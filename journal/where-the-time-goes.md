@@ -224,3 +224,5 @@ Their gateways take as many requests each as those planned for 400, and a tenth 
 
 Does the final design carry 180,000 and 360,000 requests/s on 400 replicas, through a zone's loss, its return, and a return with empty disks, if the hosts in front have room? The 180 left open whether they missed for lack of gateways or for noisy hosts.
 So a surviving gateway now takes 7,000 requests/s, as those of the 45 did, and no client asks replicas directly. At the end the same hosts lose 60% of the replicas, and carry the fast ledger. No smaller fleet has four cells in a zone, or this load on the coordinator and the archive.
+
+That takes 542 machines, and only 500 were to be had. So the run has 360 replicas, each with a ninth more to do than one of 400, and 75 gateways.
