@@ -28,8 +28,8 @@ class WalkThroughIT {
     private static final int PAGE_BASE_PORT = 7000;
     private static final int PORTS = 22;
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
-    private static final Pattern FENCE =
-            Pattern.compile("^```(?<kind>\\w+) ?(?<terminal>\\w*)\n(?<body>.*?)^```$", Pattern.MULTILINE | Pattern.DOTALL);
+    private static final Pattern FENCE = Pattern.compile(
+            "^```(?<kind>\\w+) ?(?<terminal>\\w*)\n(?<body>.*?)^```$", Pattern.MULTILINE | Pattern.DOTALL);
 
     @TempDir
     private Path folder;
