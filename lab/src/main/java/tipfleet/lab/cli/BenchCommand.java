@@ -34,12 +34,8 @@ final class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where to make the fleet's folder, which is deleted afterwards.")
-    private Path scratch;
+    @Mixin
+    private ScratchFolder scratch;
 
     @Option(names = "--replicas", paramLabel = "N", defaultValue = "5", description = "The fleet's size.")
     private int replicas;
@@ -95,7 +91,7 @@ final class BenchCommand implements Callable<Integer> {
         WorkloadFile chosen = workloadOptions.resolve(DEFAULTS);
         int pinnedCore = core == null ? Cores.last() : core;
         return new BenchSettings(
-                scratch,
+                scratch.path,
                 replicas,
                 List.of(),
                 ledgerOptions.resolve(chosen.ledger(), DEFAULT_BLOCK_BYTES),

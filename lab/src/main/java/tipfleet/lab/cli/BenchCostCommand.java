@@ -32,12 +32,8 @@ final class BenchCostCommand implements Callable<Integer> {
             description = "The release or built checkout to measure.")
     private Path installation;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where to make the fleet's folder, which is deleted afterwards.")
-    private Path scratch;
+    @Mixin
+    private ScratchFolder scratch;
 
     @Option(names = "--only", paramLabel = "PART", split = ",", description = "What to measure. There is also COLD.")
     private Set<CostBench.Part> parts = EnumSet.complementOf(EnumSet.of(CostBench.Part.COLD));
@@ -61,7 +57,7 @@ final class BenchCostCommand implements Callable<Integer> {
                 new LedgerChoices(null, null, null, null, null, false), BenchCommand.DEFAULT_BLOCK_BYTES);
         return Interruption.allow(() -> {
             CostBench.run(
-                    new CostBench.Settings(installation, scratch, ledger, parts, step),
+                    new CostBench.Settings(installation, scratch.path, ledger, parts, step),
                     spec.commandLine().getOut());
             return 0;
         });

@@ -2,7 +2,6 @@ package tipfleet.lab.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +29,8 @@ final class BenchMachineCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where to make the fleet's folder, which is deleted afterwards.")
-    private Path scratch;
+    @Mixin
+    private ScratchFolder scratch;
 
     @Option(
             names = "--replicas",
@@ -79,7 +74,7 @@ final class BenchMachineCommand implements Callable<Integer> {
         WorkloadFile chosen = workloadOptions.resolve(
                 Workload.standard(machine.cores() * RATE_PER_CORE, Duration.ofMinutes(1), Duration.ofSeconds(40)));
         var settings = new MachineBench.Settings(
-                scratch,
+                scratch.path,
                 replicas,
                 gateways,
                 requireNonNullElse(gatewayThreads, machine.gatewayThreads(gateways)),
