@@ -413,7 +413,7 @@ final class ClientConnection {
         }
         ParsedRequest request = pending.request;
         switch (request.route()) {
-            case Route.Ungated route -> dispatcher.respond(pending, route, surplus);
+            case Route.Ungated route -> dispatcher.ungated.respond(pending, route, surplus);
             case Route.Gated _ when surplus -> pending.refused(Refusals.CONNECTIONS);
             case Route.Gated _ when refusesAsLost(request) -> pending.refused(lostRefusal());
             case Route.Gated route

@@ -1,41 +1,24 @@
 package tipfleet.serving.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.admission.Refusals;
-import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
-import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Loops;
-import tipfleet.serving.answer.Recipient;
-import tipfleet.serving.answer.TipName;
-import tipfleet.serving.api.Answer;
-import tipfleet.serving.api.Route;
-import tipfleet.serving.usage.Client;
 import tipfleet.serving.usage.RequestSampler;
-import tipfleet.serving.usage.Sender;
-import tipfleet.serving.usage.SocketMeter;
 
 /** One server's share of one event loop: its connections, their turns, and their memory. */
 final class Dispatcher {
@@ -60,22 +43,18 @@ final class Dispatcher {
     final RequestSampler sampler = new RequestSampler();
     final SendBuffer sendBuffer = new SendBuffer();
     final Shedder shedder;
+    final UngatedRoutes ungated;
+    final UpgradedChannels upgraded;
 
     private final EventLoop loop;
     private final long maxHeldBytes;
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
-    private final Set<Channel> upgraded = new LinkedHashSet<>();
-
-    /** The upgraded channels that a stop waits for. */
-    private final Set<Channel> awaited = new HashSet<>();
-
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Runnable endRound = this::endRound;
     private boolean inRound;
     private long roundBeganNanos = System.nanoTime();
     private long lastRoundBeganNanos = roundBeganNanos;
     private long heldBytes;
-    private boolean dismissesUpgraded;
     private boolean stopping;
 
     Dispatcher(PortState port, Backend backend, EventLoop loop, long maxHeldBytes) {
@@ -88,13 +67,15 @@ final class Dispatcher {
         this.watchers = new Crowds(backend, loop);
         this.writes = new WriteTurns(loop);
         this.shedder = new Shedder(port, loop);
+        this.ungated = new UngatedRoutes(port, responses, backend, loop);
+        this.upgraded = new UpgradedChannels(this, port, loop);
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = ClientTimeouts.tickNanos(port.limits);
         Future<?> timer = loop.scheduleWithFixedDelay(this::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
         stopped.thenRun(() -> {
             timer.cancel(false);
-            List.copyOf(upgraded).forEach(Channel::close);
+            upgraded.closeAll();
             backend.release();
             sendBuffer.release();
         });
@@ -125,133 +106,9 @@ final class Dispatcher {
         channel.pipeline().addLast(decoder, new SocketEvents(connection, this));
     }
 
-    /** Gives the socket to the protocol that the request names. */
-    void upgrade(ClientConnection connection, Channel channel, HttpRequest request) {
-        Refused retiredFor = port.retiredFor;
-        if (retiredFor != null && connection.isIdle() && protocolOf(request).endsWhenDrained()) {
-            connection.refuseUpgrade(Route.Rpc.UNPARSED, retiredFor);
-            return;
-        } else if (retiredFor != null) {
-            connection.drop("stopping");
-            return;
-        }
-        Sender sender = ((RequestHeaders) request.headers()).sender();
-        Client client = connection.clientOf(sender);
-        channel.attr(FairBudget.CLIENT).set(client.share());
-        channel.attr(SocketMeter.OF_CHANNEL).set(new SocketMeter(port.meter, client, sender));
-        LedgerToken after = RequestHeaders.ledgerAfterOf(request);
-        if (after == null || !connection.isIdle()) {
-            handOver(connection, channel, request);
-            return;
-        }
-        // An upgrade has no proof of the tip, without which a remembered verdict may be stale. This call gives it one.
-        Call proof = Call.hasPassed(
-                after.block(), FairBudget.clientOf(channel), CallDeadline.since(arrivalNanos(channel, true)));
-        ledgerAfter.answer(after, proof.client(), proof.deadline(), to -> backend.answer(proof, to), new Recipient() {
-            @Override
-            public boolean isWaiting() {
-                return true;
-            }
-
-            @Override
-            public void answered(@Nullable TipName tip, Answer answer) {
-                handOver(connection, channel, request);
-            }
-
-            @Override
-            public void refused(Refused why) {
-                connection.refuseUpgrade(proof.route(), why);
-            }
-        });
-    }
-
-    private Upgrade protocolOf(HttpRequest request) {
-        return Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)));
-    }
-
-    private void handOver(ClientConnection connection, Channel channel, HttpRequest request) {
-        if (!connection.isIdle()) {
-            connection.drop("pipelined_upgrade");
-            return;
-        }
-        connection.forget();
+    /** The connection's socket goes on under another protocol. */
+    void handedOver(ClientConnection connection) {
         connections.remove(connection);
-        channel.closeFuture().addListener(_ -> port.metrics.connections.decrementAndGet());
-        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-        channel.pipeline().remove(SocketEvents.class);
-        channel.pipeline().remove(RequestDecoder.class);
-
-        Dispatcher taker = protocolOf(request).isLink() ? port.links.place(channel, this) : this;
-        if (taker.equals(this)) {
-            take(channel, request);
-        } else {
-            channel.deregister().addListener(_ -> taker.adopt(channel, request));
-            stopIfDone();
-        }
-    }
-
-    /** Takes a link that has left another loop. That loop calls it. A registration that fails closes the channel. */
-    private void adopt(Channel channel, HttpRequest request) {
-        loop.register(channel).addListener(registered -> {
-            if (registered.isSuccess() && !stopping && port.retiredFor == null) {
-                take(channel, request);
-            } else if (registered.isSuccess()) {
-                channel.close();
-            }
-        });
-    }
-
-    private void take(Channel channel, HttpRequest request) {
-        Upgrade protocol = protocolOf(request);
-        upgraded.add(channel);
-        if (protocol.endsWhenDrained()) {
-            awaited.add(channel);
-        }
-        channel.closeFuture().addListener(_ -> {
-            upgraded.remove(channel);
-            awaited.remove(channel);
-            stopIfDone();
-        });
-        protocol.take(channel, request, backend);
-    }
-
-    /** Responds to a request that needs no tip. */
-    void respond(PendingRequest pending, Route.Ungated route, boolean surplus) {
-        Refused retiredFor = port.retiredFor;
-        switch (route) {
-            case Route.Metrics _ when retiredFor != null -> pending.refused(retiredFor);
-            case Route.Metrics _ -> scrape(pending);
-            case Route.Ready _ -> checkReady(pending, surplus);
-            default -> pending.respond(0, out -> responses.fixed(out, pending, route));
-        }
-    }
-
-    private void checkReady(PendingRequest pending, boolean surplus) {
-        Consumer<@Nullable Refused> tell =
-                unready -> pending.respond(0, out -> responses.readiness(out, pending, unready));
-        if (port.draining) {
-            tell.accept(Objects.requireNonNullElse(port.retiredFor, Refusals.STOPPING));
-        } else if (surplus || (port.metrics.connections.get() >= port.limits.connections() && port.idle.size() == 0)) {
-            tell.accept(Refusals.CONNECTIONS);
-        } else {
-            // A balancer may keep a server that says this, so that clients hear it. So it must be the only thing wrong.
-            backend.checkReady(ready ->
-                    tell.accept(!ready ? Refusals.NOT_READY : backend.refusesAsLost() ? backend.lostRefusal() : null));
-        }
-    }
-
-    private void scrape(PendingRequest pending) {
-        boolean taken = port.scrapers.offer(pending.client(), 0, () -> {
-            try {
-                byte[] text = pending.isWaiting() ? port.metrics.scrape() : new byte[0];
-                execute(() -> pending.respond(text.length, out -> responses.metrics(out, pending, text)));
-            } catch (RuntimeException e) {
-                execute(() -> pending.refused(port.metrics.failed(e)));
-            }
-        });
-        if (!taken) {
-            pending.refused(Refusals.OVERLOADED);
-        }
     }
 
     void closed(ClientConnection connection) {
@@ -260,8 +117,8 @@ final class Dispatcher {
         stopIfDone();
     }
 
-    private void stopIfDone() {
-        if (stopping && connections.isEmpty() && awaited.isEmpty()) {
+    void stopIfDone() {
+        if (stopping && connections.isEmpty() && !upgraded.holdsUpAStop()) {
             stopped.complete(null);
         }
     }
@@ -323,20 +180,7 @@ final class Dispatcher {
 
     void wakeStreams() {
         List.copyOf(connections).forEach(ClientConnection::tipChanged);
-        wakeUpgraded();
-    }
-
-    private void wakeUpgraded() {
-        tell(Upgrade.Event.WAKE);
-        if (dismissesUpgraded) {
-            tell(Upgrade.Event.DRAINING);
-        }
-    }
-
-    /** Tells the upgraded channels to end, and also those that come later. */
-    void dismissUpgraded() {
-        dismissesUpgraded = true;
-        tell(Upgrade.Event.DRAINING);
+        upgraded.wake();
     }
 
     /**
@@ -347,17 +191,10 @@ final class Dispatcher {
         double part = DISMISSAL_STEP_NANOS / (double) Math.max(DISMISSAL_STEP_NANOS, endNanos - System.nanoTime());
         Predicate<Object> isDue = _ -> ThreadLocalRandom.current().nextDouble() < part;
         connections.stream().filter(isDue).toList().forEach(ClientConnection::leaveIfStreaming);
-        upgraded.stream()
-                .filter(isDue)
-                .toList()
-                .forEach(channel -> channel.pipeline().fireUserEventTriggered(Upgrade.Event.DRAINING));
+        upgraded.drain(isDue);
         if (part < 1 && !stopping) {
             loop.schedule(() -> dismissUntil(endNanos), DISMISSAL_STEP_NANOS, TimeUnit.NANOSECONDS);
         }
-    }
-
-    private void tell(Upgrade.Event event) {
-        List.copyOf(upgraded).forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
     }
 
     private void tick() {
@@ -369,14 +206,7 @@ final class Dispatcher {
             long delayNanos = ClientTimeouts.tickNanos(port.limits) * from / all.size();
             loop.schedule(() -> some.forEach(ClientConnection::wake), delayNanos, TimeUnit.NANOSECONDS);
         }
-        wakeUpgraded();
-    }
-
-    /** Closes the upgraded channels that a stop does not wait for. Any thread may call it. */
-    Future<?> closeLinks() {
-        return loop.submit(() -> List.copyOf(upgraded).stream()
-                .filter(channel -> !awaited.contains(channel))
-                .forEach(Channel::close));
+        upgraded.wake();
     }
 
     boolean isStopping() {
@@ -388,11 +218,11 @@ final class Dispatcher {
         boolean running = execute(() -> {
             stopping = true;
             List.copyOf(connections).forEach(ClientConnection::finish);
-            tell(Upgrade.Event.DRAINING);
+            upgraded.drain(_ -> true);
             stopIfDone();
             Runnable dropAll = () -> {
                 List.copyOf(connections).forEach(connection -> connection.drop("stopping"));
-                List.copyOf(awaited).forEach(Channel::close);
+                upgraded.closeAwaited();
             };
             loop.schedule(dropAll, graceNanos, TimeUnit.NANOSECONDS);
         });

@@ -127,7 +127,7 @@ public final class QueryServer implements AutoCloseable {
     /** From now on, fails the readiness check and ends each connection with its answer, so that clients move away. */
     public void drain() {
         port.draining = true;
-        dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::dismissUpgraded));
+        dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher.upgraded::dismiss));
     }
 
     /** The same, but ends the WebSockets and event streams at an even pace over that time, so that their clients do not all arrive elsewhere at once. */
@@ -144,7 +144,10 @@ public final class QueryServer implements AutoCloseable {
     public void retire(Refused why) {
         port.retiredFor = why;
         drain();
-        dispatchers.values().stream().map(Dispatcher::closeLinks).toList().forEach(Future::awaitUninterruptibly);
+        dispatchers.values().stream()
+                .map(dispatcher -> dispatcher.upgraded.closeLinks())
+                .toList()
+                .forEach(Future::awaitUninterruptibly);
     }
 
     /** For the server that replaces a retired one. */

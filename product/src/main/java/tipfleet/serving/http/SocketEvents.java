@@ -34,7 +34,7 @@ final class SocketEvents extends ChannelInboundHandlerAdapter {
         if (message instanceof ParsedRequest request) {
             connection.received(request);
         } else {
-            dispatcher.upgrade(connection, context.channel(), (HttpRequest) message);
+            dispatcher.upgraded.upgrade(connection, context.channel(), (HttpRequest) message);
         }
     }
 
