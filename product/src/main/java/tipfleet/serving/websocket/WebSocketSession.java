@@ -15,34 +15,22 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.Timing;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.CallDeadline;
 import tipfleet.serving.answer.Loops;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
-import tipfleet.serving.api.BlockLocator;
-import tipfleet.serving.api.Route;
-import tipfleet.serving.api.Status;
-import tipfleet.serving.api.Turn;
 import tipfleet.serving.http.SharedTurns;
 import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.rpc.JsonRpc;
@@ -52,45 +40,34 @@ import tipfleet.serving.usage.SocketMeter;
 import tipfleet.serving.websocket.BlockNaming.Source;
 
 /**
- * One WebSocket's calls and subscriptions. Its event loop owns it.
+ * One WebSocket's calls, and the turns of its {@link Subscriptions}. Its event loop owns it.
  *
  * <p>It does one thing at a time, and starts the next only when the socket has taken all of the last. So a subscription's
  * id comes before its notifications, none follows its end, and a slow client falls behind on the chain and not in memory.
  * Only the question for the tip and the calls of its {@link NodeLane}s run beside that.
  */
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
-    static final int MAX_SUBSCRIPTIONS = 32;
-
-    private static final Refused NO_ROOM_TO_SUBSCRIBE = new Refused(
-            "overloaded", "this server has no room for that subscription; retry, or make its filter smaller");
     private static final Refused NODE_IS_SILENT =
             new Refused("upstream", "the upstream node has not answered this socket's earlier calls; retry");
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** For a client that is silent, and for a subscription that is refused again and again. */
+    /** For a client that is silent. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** For the client to read why the socket ends. Closing on one that is still sending would reset the connection. */
     private static final long CLOSING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The objects of a queued message. */
-    private static final int MESSAGE_OVERHEAD_BYTES = 64;
-
     private static final int FULL_LANE_BYTES = 16 << 10;
-
-    private static final Call TIP = Call.rpc(
-            "{\"jsonrpc\":\"2.0\",\"id\":0,\"method\":\"eth_blockNumber\"}".getBytes(StandardCharsets.US_ASCII),
-            InetAddress.getLoopbackAddress());
 
     private final Channel channel;
     private final Backend backend;
-    private final SharedTurns turns;
     private final SocketMeter meter;
-    private final SocketMemory memory;
     private final InetAddress client;
     private final RunningTime time;
     private final SocketWriter writer;
-    private final Map<String, Subscription> subscriptions = new HashMap<>();
+    private final MessageRoom room;
+    private final Subscriptions subscriptions;
+
     /** The two take turns, so a message waits for one subscription at most. */
     private final Queue<Runnable> messageWork = new ArrayDeque<>();
 
@@ -102,13 +79,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private int queuedMessages;
 
-    /** The weight of the messages that have no answer yet. */
-    private long messageBytes;
-
     private boolean busy;
     private boolean tookMessageLast;
-    private boolean askingForTip;
-    private boolean tipIsDue;
     private boolean draining;
     private boolean lost;
     private boolean closing;
@@ -118,14 +90,14 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     WebSocketSession(Channel channel, Backend backend, SharedTurns turns, SocketMemory memory, BlockNaming naming) {
         this.channel = channel;
         this.backend = backend;
-        this.turns = turns;
-        this.memory = memory;
         meter = channel.attr(SocketMeter.OF_CHANNEL).get();
         client = FairBudget.clientOf(channel);
         time = new RunningTime(channel.eventLoop().ticker());
         nodeLane = new NodeLane(time);
         poolLane = new NodeLane(time);
         writer = new SocketWriter(channel, memory, client, time, naming);
+        room = new MessageRoom(memory.messages(), client);
+        subscriptions = new Subscriptions(this, turns, meter, memory, client, time, writer);
         heardNanos = time.nowNanos();
         pingedNanos = heardNanos;
     }
@@ -170,8 +142,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             closeIfDrained();
         } else {
             readIfRoom();
-            tipIsDue = true;
-            askForTip();
+            subscriptions.tipIsDue();
         }
         if (nowNanos - pingedNanos > PING_NANOS && !closing) {
             pingedNanos = nowNanos;
@@ -194,11 +165,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     /** A message that comes once the server is stopping is refused, so that the socket can end. */
     private void queue(byte[] message) {
         boolean late = draining;
-        if (!memory.messages().tryTake(client, beyondFree(messageBytes + weight(message)) - beyondFree(messageBytes))) {
+        if (!room.tryTake(message)) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many messages are waiting for their answers");
             return;
         }
-        messageBytes += weight(message);
         queuedMessages++;
         readIfRoom();
         enqueue(messageWork, () -> {
@@ -218,29 +188,12 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private boolean isFull(NodeLane lane) {
-        return lane.hasWaiting() && messageBytes > FULL_LANE_BYTES;
-    }
-
-    private void releaseMessages(long weight) {
-        // Closing gives back the room of all of them.
-        long left = Math.max(0, messageBytes - weight);
-        if (messageBytes > SocketMemory.FREE_MESSAGE_BYTES) {
-            memory.messages().add(client, beyondFree(left) - beyondFree(messageBytes));
-        }
-        messageBytes = left;
-    }
-
-    private static int weight(byte[] message) {
-        return message.length + MESSAGE_OVERHEAD_BYTES;
-    }
-
-    private static long beyondFree(long messageBytes) {
-        return Math.max(0, messageBytes - SocketMemory.FREE_MESSAGE_BYTES);
+        return lane.hasWaiting() && room.takenBytes() > FULL_LANE_BYTES;
     }
 
     private void received(byte[] body, boolean late) {
         Runnable answered = () -> {
-            releaseMessages(weight(body));
+            room.release(body);
             done();
         };
         if (late) {
@@ -251,9 +204,9 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         SubscriptionCall own = SubscriptionCall.parse(body);
         if (own != null) {
             if (own.subscribes()) {
-                subscribe(own, body, answered);
+                subscriptions.subscribe(own, body, answered);
             } else {
-                reply(own.unsubscribe(this::unsubscribe), answered);
+                reply(own.unsubscribe(subscriptions::unsubscribe), answered);
             }
             return;
         }
@@ -279,7 +232,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private void leaveLane(NodeLane lane, byte[] body) {
         Loops.offer(channel.eventLoop(), () -> {
-            releaseMessages(weight(body));
+            room.release(body);
             lane.ended();
             readIfRoom();
             closeIfDrained();
@@ -287,8 +240,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void call(byte[] body, Runnable then) {
-        ask(
-                meter.before(backend::answer, Bill.Kind.REQUEST),
+        request(
                 Call.rpc(body, client),
                 (source, answer) -> {
                     if (source == null) {
@@ -301,92 +253,26 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 refused -> refuse(body, refused, then));
     }
 
-    private void subscribe(SubscriptionCall call, byte[] body, Runnable then) {
-        if (subscriptions.size() == MAX_SUBSCRIPTIONS) {
-            reply(call.tooMany(MAX_SUBSCRIPTIONS), then);
-            return;
-        }
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        Subscription subscription = new Subscription(
-                "0x%016x%016x".formatted(random.nextLong(), random.nextLong()), call.question(), body.length);
-        if (!subscription.tryTakeRoom()) {
-            refuse(body, NO_ROOM_TO_SUBSCRIBE, then);
-            return;
-        }
-        // It takes no turn before its reply has been sent, since turns queue behind this message.
-        subscriptions.put(subscription.id, subscription);
-        ask(
-                meter.before(backend::answer, Bill.Kind.REQUEST),
-                turnOf(Bytes.wrap(body), SubscriptionCall.firstPosition(subscription.id)),
-                (source, answer) -> {
-                    if (answer.status() == Status.PARTIAL) {
-                        Turn first = Turn.of(answer.copy());
-                        subscription.position = SubscriptionCall.shared(first.position(), subscription.id);
-                        sendOrClose(first.bytes(), source, then);
-                    } else {
-                        unsubscribe(subscription.id);
-                        sendOrClose(answer.copy().body(), source, then);
-                    }
-                },
-                refused -> {
-                    unsubscribe(subscription.id);
-                    refuse(body, refused, then);
-                });
-    }
-
-    /** All subscriptions share this question, so while the tip stands, their filters cost the replicas nothing. It holds up no other work. */
-    private void askForTip() {
-        if (askingForTip || !tipIsDue || subscriptions.isEmpty() || draining) {
-            return;
-        }
-        askingForTip = true;
-        tipIsDue = false;
-        ask(
-                this::answerWithOthers,
-                new Call(TIP.route(), TIP.target(), "", TIP.body(), client, CallDeadline.fromNow()),
-                (tip, _) -> tellSubscriptions(each -> each.catchUpTo(tip)),
-                refused -> tellSubscriptions(each -> each.refused(refused)));
-    }
-
-    private void tellSubscriptions(Consumer<Subscription> news) {
-        askingForTip = false;
-        List.copyOf(subscriptions.values()).forEach(news);
-        closeIfDrained();
-        askForTip();
-    }
-
-    private void answerWithOthers(Call call, Recipient recipient) {
-        turns.answer(call.body(), call, recipient);
-    }
-
-    private boolean unsubscribe(String id) {
-        Subscription ended = subscriptions.remove(id);
-        if (ended != null) {
-            memory.filters().add(client, -ended.sharedBytes);
-            memory.subscriptions().add(client, -1);
-        }
-        return ended != null;
-    }
-
-    private void reply(byte[] message, Runnable then) {
+    void reply(byte[] message, Runnable then) {
         sendOrClose(ByteBuffer.wrap(message), null, then);
     }
 
-    private void refuse(byte[] body, Refused refused, Runnable then) {
+    void refuse(byte[] body, Refused refused, Runnable then) {
         reply(new JsonRpc().refuse(body, refused.message()), then);
     }
 
-    private void sendOrClose(ByteBuffer lines, @Nullable Source source, Runnable then) {
+    void sendOrClose(ByteBuffer lines, @Nullable Source source, Runnable then) {
         if (!writer.trySend(lines, source, then)) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many answers are waiting for their clients");
         }
     }
 
-    private Call turnOf(Bytes request, String position) {
-        return new Call(Route.Rpc.UNPARSED, "/rpc", position, request, client, CallDeadline.fromNow());
+    /** Asks the backend, and bills it as the client's request. */
+    void request(Call call, BiConsumer<@Nullable Source, Answer> onAnswer, Consumer<Refused> onRefusal) {
+        ask(meter.before(backend::answer, Bill.Kind.REQUEST), call, onAnswer, onRefusal);
     }
 
-    private void ask(
+    void ask(
             BiConsumer<Call, Recipient> answerer,
             Call call,
             BiConsumer<@Nullable Source, Answer> onAnswer,
@@ -419,6 +305,19 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         });
     }
 
+    boolean isDraining() {
+        return draining;
+    }
+
+    boolean isClosing() {
+        return closing;
+    }
+
+    /** The turn must end in {@link #done} or {@link #close}. */
+    void enqueueTurn(Runnable turn) {
+        enqueue(subscriptionWork, turn);
+    }
+
     /** The work must end in {@link #done} or {@link #close}. */
     private void enqueue(Queue<Runnable> work, Runnable next) {
         work.add(next);
@@ -428,7 +327,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     /** Starts the next piece of work, in a task of its own, since answers can come at once and would nest. */
-    private void done() {
+    void done() {
         tookMessageLast = !messageWork.isEmpty() && (!tookMessageLast || subscriptionWork.isEmpty());
         Runnable next = (tookMessageLast ? messageWork : subscriptionWork).poll();
         busy = next != null;
@@ -451,7 +350,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         return lost;
     }
 
-    private void closeIfDrained() {
+    void closeIfDrained() {
         if (busy || !nodeLane.isEmpty() || !poolLane.isEmpty()) {
             return;
         }
@@ -462,7 +361,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
     }
 
-    private void close(WebSocketCloseStatus status, String reason) {
+    void close(WebSocketCloseStatus status, String reason) {
         if (!closing) {
             forget();
             heardNanos = time.nowNanos();
@@ -482,97 +381,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         subscriptionWork.clear();
         nodeLane.clear();
         poolLane.clear();
-        releaseMessages(messageBytes);
-        List.copyOf(subscriptions.keySet()).forEach(this::unsubscribe);
-    }
-
-    private final class Subscription {
-        final String id;
-        private final Bytes request;
-        private final int sharedBytes;
-        private String position = "";
-        private @Nullable Source reached;
-        private boolean queued;
-        private long refusedSinceNanos = Timing.NEVER;
-
-        Subscription(String id, Bytes request, int sentBytes) {
-            this.id = id;
-            this.request = request;
-            sharedBytes = Math.max(0, Math.max(sentBytes, request.length()) - SocketMemory.FREE_FILTER_BYTES);
-        }
-
-        boolean tryTakeRoom() {
-            if (!memory.subscriptions().tryTake(client, 1)) {
-                return false;
-            } else if (memory.filters().tryTake(client, sharedBytes)) {
-                return true;
-            }
-            memory.subscriptions().add(client, -1);
-            return false;
-        }
-
-        void catchUpTo(@Nullable Source tip) {
-            if (tip != null && tip.equals(reached)) {
-                refusedSinceNanos = Timing.NEVER;
-            } else {
-                wake();
-            }
-        }
-
-        private void wake() {
-            if (!queued && !draining && !closing) {
-                queued = true;
-                enqueue(subscriptionWork, this::takeTurn);
-            }
-        }
-
-        private void takeTurn() {
-            queued = false;
-            if (subscriptions.containsKey(id)) {
-                ask(
-                        meter.before(WebSocketSession.this::answerWithOthers, Bill.Kind.TURN),
-                        turnOf(request, position),
-                        this::took,
-                        this::turnRefused);
-            } else {
-                done();
-            }
-        }
-
-        private void turnRefused(Refused refused) {
-            refused(refused);
-            done();
-        }
-
-        /** Going on after a turn that failed would leave a gap that the client could not see, so the socket ends. */
-        private void took(@Nullable Source source, Answer answer) {
-            if (answer.status() == Status.CONFLICT) {
-                close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR, "ledger_lost: " + BlockLocator.FINALIZED_UNDONE);
-                return;
-            } else if (answer.status() != Status.PARTIAL) {
-                close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a block's logs are too large; use eth_getLogs");
-                return;
-            }
-            Turn turn = Turn.of(answer.copy());
-            if (!writer.trySend(
-                    turn.bytes(), line -> SubscriptionCall.addressed(line, id), source, WebSocketSession.this::done)) {
-                turnRefused(Refusals.NO_ROOM);
-                return;
-            }
-            position = turn.position();
-            reached = turn.behind() ? null : source;
-            refusedSinceNanos = Timing.NEVER;
-            if (turn.behind()) {
-                wake();
-            }
-        }
-
-        /** The position stays, so the next turn misses nothing. */
-        void refused(Refused refused) {
-            refusedSinceNanos = Math.min(refusedSinceNanos, time.nowNanos());
-            if (time.nowNanos() - refusedSinceNanos > PATIENCE_NANOS) {
-                close(WebSocketCloseStatus.TRY_AGAIN_LATER, refused.code());
-            }
-        }
+        room.releaseAll();
+        subscriptions.endAll();
     }
 }

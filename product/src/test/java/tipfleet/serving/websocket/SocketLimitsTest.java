@@ -144,7 +144,7 @@ class SocketLimitsTest {
         List<Wire> sockets = new ArrayList<>();
         String reply = "result";
         for (int taken = 0; reply.contains("result") && taken < 300; taken++) {
-            if (taken % WebSocketSession.MAX_SUBSCRIPTIONS == 0) {
+            if (taken % Subscriptions.MAX_SUBSCRIPTIONS == 0) {
                 sockets.add(open("127.0.0.1"));
             }
             reply = retried(sockets.getLast(), large);
@@ -265,7 +265,7 @@ class SocketLimitsTest {
     void aCallWaitsForOneSubscriptionsTurnAtMost(boolean tipHasMoved) {
         EmbeddedChannel socket = embedded();
         TipName tip = new TipName(1, BlockName.of(Sample.A9.header()));
-        for (int i = 0; i < WebSocketSession.MAX_SUBSCRIPTIONS; i++) {
+        for (int i = 0; i < Subscriptions.MAX_SUBSCRIPTIONS; i++) {
             socket.writeInbound(buffer(frame(TEXT, SUBSCRIBE)));
             asked.removeLast()
                     .answered(

@@ -180,7 +180,7 @@ class WebSocketTest {
 
     @Test
     void subscriptionsAndMessagesAreBounded() throws Exception {
-        for (int i = 0; i < WebSocketSession.MAX_SUBSCRIPTIONS; i++) {
+        for (int i = 0; i < Subscriptions.MAX_SUBSCRIPTIONS; i++) {
             assertThat(call("eth_subscribe", "'newHeads'").has("result")).isTrue();
         }
         assertThat(call("eth_subscribe", "'newHeads'").has("error")).isTrue();
