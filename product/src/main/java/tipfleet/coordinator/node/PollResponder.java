@@ -2,7 +2,6 @@ package tipfleet.coordinator.node;
 
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +30,6 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
 
     private static final EventLoop LOOP = Transport.eventLoops("polls", 1).next();
     private static final ThreadLocal<PollPacing> PACING = ThreadLocal.withInitial(PollResponder::paceThisLoop);
-    private static final ForPoller.Clock CLOCK = new ForPoller.Clock(new SecureRandom().nextLong());
 
     private final CoordinatorHost host;
     private final MoveRegister register;
@@ -71,8 +69,8 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
         counters.pollSpacingNanos.setRelease(spacing);
         Front front = Objects.requireNonNull(fronts.get(link));
         front.heardAt = now;
-        var receipt = new ForPoller.Receipt(poll.number(), now);
-        var state = new ForPoller.State(host.pollAnswer(), host.isLeading(), spacing, CLOCK);
+        var receipt = new ForPoller.Receipt(poll.number());
+        var state = new ForPoller.State(host.pollAnswer(), host.isLeading(), spacing);
         ForPoller.Reply reply = state.equals(front.state)
                 ? new ForPoller.Reply(receipt, null, List.of(), null)
                 : new ForPoller.Reply(

@@ -41,7 +41,7 @@ public sealed interface PeerMessage {
      *
      * @param again every member has answered, and the founder wants to know that each is still stopped
      * @param have the position of the receiver's state, once the founder has it
-     * @param refusal why the founder has given up a restore. Release 0.6.0 takes such a claim for a repeat
+     * @param refusal why the founder has given up a restore
      */
     record Claim(
             Generation generation,
@@ -59,8 +59,8 @@ public sealed interface PeerMessage {
      * @param blank the sender's log was missing or damaged
      * @param state null unless it is after the position in the claim
      * @param record when asked again, the newest that the sender could read in an archive which it cannot write to
-     * @param outline of its log, beside the state. Release 0.6.0 gives none
-     * @param unclaimed the last generation that it has agreed to found without the archive, before this one. Release 0.7.0 gives 0
+     * @param outline of its log, beside the state
+     * @param unclaimed the last generation that it has agreed to found without the archive, before this one
      */
     record Stopped(
             Generation generation,
@@ -76,7 +76,7 @@ public sealed interface PeerMessage {
     /**
      * Admits to a new generation the member that answered its claim with this nonce.
      *
-     * @param checked it was founded with the archive. Release 0.6.0 gives false
+     * @param checked it was founded with the archive
      */
     record Seed(Generation generation, long nonce, Checkpoint checkpoint, boolean checked) implements PeerMessage {}
 
@@ -87,7 +87,7 @@ public sealed interface PeerMessage {
 
     record Append(int term, Position previous, List<Entry> entries, long commitIndex, long flow) implements Raft {}
 
-    /** Its {@code lastTerm} and {@code lastHash} are those of the sender's own entry at that index. Release 0.6.0 gives 0. */
+    /** Its {@code lastTerm} and {@code lastHash} are those of the sender's own entry at that index. */
     record Appended(int term, long lastIndex, long flow, int lastTerm, long lastHash) implements Raft {
         Appended(int term, long lastIndex, long flow) {
             this(term, lastIndex, flow, 0, 0);

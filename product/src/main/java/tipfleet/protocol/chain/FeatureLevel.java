@@ -20,5 +20,8 @@ public final class FeatureLevel {
     /** The highest that this release can work at. */
     public static final int SUPPORTED = THREE;
 
+    /** The least that a node must support to get a link. A stored fleet may be at any level below it. */
+    public static final int OLDEST_PEER = TWO;
+
     private FeatureLevel() {}
 }

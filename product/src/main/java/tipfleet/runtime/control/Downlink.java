@@ -37,13 +37,10 @@ public interface Downlink<M> {
         /** How many replicas should merge the polls of this kind of front. It is 0 until a node says otherwise. */
         public record UseMergers(int count) implements Message {}
 
-        /** The poll that is answered, and a reading of the {@link Clock}. */
-        public record Receipt(long poll, long reading) {}
+        /** The poll that is answered. Release 0.8.0 reads it from a record of its own. */
+        public record Receipt(long poll) {}
 
-        /** A {@link PollReply}, and the node's clock. */
-        public record State(@Nullable PollAnswer answer, boolean leading, long spacingNanos, Clock clock) {}
-
-        /** Only for nodes of release 0.6.0, which after a start are silent until they have seen a peer's clock run. */
-        public record Clock(long process) {}
+        /** The parts of a {@link PollReply}. */
+        public record State(@Nullable PollAnswer answer, boolean leading, long spacingNanos) {}
     }
 }

@@ -51,8 +51,7 @@ public final class PollServices {
     }
 
     private static ForPoller readRepeat(long[] numbers) {
-        return new ForPoller(
-                new ForPoller.Reply(new ForPoller.Receipt(numbers[0], 0), null, List.of(), null), List.of());
+        return new ForPoller(new ForPoller.Reply(new ForPoller.Receipt(numbers[0]), null, List.of(), null), List.of());
     }
 
     private static long[] writeProof(MergedProof proof) {

@@ -3,7 +3,6 @@ package tipfleet.runtime.net;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.FeatureLevel;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 
@@ -39,16 +38,9 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        return writer.writeValueAsBytes(value);
-    }
-
-    /** For a link whose far end supports that feature level. */
-    byte[] encode(T value, int peerLevel) {
-        long[] numbers = shortForm == null || peerLevel < FeatureLevel.ONE
-                ? null
-                : shortForm.write().apply(value);
+        long[] numbers = shortForm == null ? null : shortForm.write().apply(value);
         if (numbers == null) {
-            return encode(value);
+            return writer.writeValueAsBytes(value);
         }
         ByteBuffer bytes = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(SHORT_FORM);
         bytes.asLongBuffer().put(numbers);

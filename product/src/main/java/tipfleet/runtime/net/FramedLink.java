@@ -76,7 +76,7 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
     @Override
     public void send(O message) {
         if (channel.isWritable()) {
-            write(out.encode(message, PeerLevels.of(channel)));
+            write(out.encode(message));
         } else {
             channel.close();
         }

@@ -27,6 +27,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.LogLimiter;
 
@@ -42,8 +43,9 @@ import tipfleet.runtime.os.LogLimiter;
  * </pre>
  *
  * Each end names the feature level that it supports: the listener in the detail of an acceptance, and the dialler counting down from
- * a space, which release 0.6.0 sends and strips as the service's padding. In a refusal of another fleet, the detail says whether a
- * coordinator node refuses. In a refusal of the service, it is the level that the listener requires.
+ * a space, which is level 0. In a refusal of another fleet, the detail says whether a
+ * coordinator node refuses. In a refusal of the service, it is the fleet's level.
+ * Neither end links to a release below {@link FeatureLevel#OLDEST_PEER}.
  *
  * <p>A proof is the HMAC-SHA256 of all that both ends have sent before it. A fleet of 0 is a node that has none yet. It is
  * refused by every node that has one, notes a coordinator's id from the refusal, and dials again. Two nodes that both
@@ -64,9 +66,13 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
     private static final byte UNKNOWN_SERVICE = 2;
     private static final byte ANOTHER_FLEET = 3;
 
-    /** Release 0.6.0 uses the detail's lowest bit in every reply. */
+    /** Release 0.6.0 uses the detail's lowest bit in every reply, and must read as level 0. */
     private static final int LEVEL_SHIFT = 1;
 
+    private static final String TOO_OLD =
+            "it runs a release before 0.8.0, which cannot run beside this one. Stop the whole fleet, and upgrade every node";
+
+    private static final LogLimiter OLD_NODES = new LogLimiter(Duration.ofSeconds(30));
     private static final LogLimiter STRAYS = new LogLimiter(Duration.ofSeconds(30));
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -195,7 +201,12 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                             new FleetId(ours));
                 }
                 refuse(context, reply(ANOTHER_FLEET, network.fleet().isCoordinator() ? 1 : 0, ours, secret));
-            } else if (setup == null || level < network.levels().required()) {
+            } else if (setup == null || level < Math.max(network.levels().required(), FeatureLevel.OLDEST_PEER)) {
+                if (level < FeatureLevel.OLDEST_PEER && OLD_NODES.allows()) {
+                    LOG.error("keeping out {}: {}", context.channel().remoteAddress(), TOO_OLD);
+                }
+                // A node ends if it hears of a level beyond its own, so naming any but the fleet's could end a whole
+                // older fleet.
                 refuse(context, reply(UNKNOWN_SERVICE, network.levels().required() << LEVEL_SHIFT, ours, secret));
             } else {
                 context.writeAndFlush(reply(ACCEPTED, network.levels().supported() << LEVEL_SHIFT, ours, secret));
@@ -273,7 +284,9 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
         }
 
         private void conclude(ChannelHandlerContext context, byte verdict, int detail, long theirs) {
-            if (verdict == ACCEPTED) {
+            if (verdict == ACCEPTED && detail >> LEVEL_SHIFT < FeatureLevel.OLDEST_PEER) {
+                fail(context, TOO_OLD);
+            } else if (verdict == ACCEPTED) {
                 succeed(context, ours, detail >> LEVEL_SHIFT, secret, setup);
             } else if (verdict == UNKNOWN_SERVICE) {
                 network.fleetReached(detail >> LEVEL_SHIFT);

@@ -19,7 +19,6 @@ public enum Passed {
         return answer.body().hasRemaining() ? AT_THIS_TIP : FOR_GOOD;
     }
 
-    /** Release 0.7.0 reads only the status. */
     public Answer answer() {
         return new Answer(
                 this == NOT_YET ? Status.NOT_FOUND : Status.OK, ByteBuffer.allocate(this == AT_THIS_TIP ? 1 : 0));

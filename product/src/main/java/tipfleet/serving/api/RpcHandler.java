@@ -9,7 +9,6 @@ public interface RpcHandler {
 
     /**
      * Begins the position of a batch in which some calls for blocks need only their names. A number in hex follows, with a bit for each call.
-     * Release 0.7.0 ignores it, and gives the whole blocks.
      */
     String NAMES_ONLY = "names ";
 

@@ -84,7 +84,7 @@ public final class PeerApi {
         return says(api, peer, path, new Stored(block.header(), block.sizeBytes(), block.digest(), false), timeout);
     }
 
-    /** The client's side of {@code /v1/files}. A replica of release 0.7.0 says no. */
+    /** The client's side of {@code /v1/files}. */
     static boolean hasFile(ApiClient api, Peer peer, BlockInfo block, Duration timeout)
             throws IOException, InterruptedException {
         return says(api, peer, "/v1/files/" + block.hash(), true, timeout);
@@ -103,7 +103,7 @@ public final class PeerApi {
         }
     }
 
-    /** After a rewind or a restore, the same numbers name other entries. A replica of release 0.7.0 names no generation. */
+    /** After a rewind or a restore, the same numbers name other entries. */
     private static void requireSameGeneration(ApiCall call, BlockStore store) {
         if (call.parameter("generation") != null
                 && call.parameter("generation", Integer::parseInt) != store.generation()) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.chain.FeatureLevel;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.MergedProof;
 import tipfleet.protocol.poll.TipId;
@@ -15,7 +14,7 @@ class MergedProofCodecTest {
 
     private final Codec<MergedProof> codec = PollServices.TO_MERGER.down();
     private final MergedProof proof = new MergedProof(5, new TipId(6, 7, 8, HASH, -9), 10);
-    private final byte[] bytes = codec.encode(proof, FeatureLevel.THREE);
+    private final byte[] bytes = codec.encode(proof);
 
     @Test
     void aMergerPassesTheTipsIssuerOn() {

@@ -150,14 +150,32 @@ class NetworkTest {
     @Test
     void anOlderReleaseHoldsTheLevelDownUntilItLeaves() throws Exception {
         Network coordinator = Network.loopback(plain);
-        Network older = new Network(plain, "127.0.0.1", "127.0.0.1", null, FeatureLevel.BASE, _ -> {});
+        Network older = new Network(plain, "127.0.0.1", "127.0.0.1", null, FeatureLevel.OLDEST_PEER, _ -> {});
 
         Dialer link = dial(older, ECHO, listen(coordinator, 0).endpoint());
         assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
-        assertThat(coordinator.levels().common()).isEqualTo(FeatureLevel.BASE);
+        assertThat(coordinator.levels().common()).isEqualTo(FeatureLevel.OLDEST_PEER);
 
         link.close();
         await().atMost(30, TimeUnit.SECONDS).until(() -> coordinator.levels().common() == FeatureLevel.SUPPORTED);
+    }
+
+    @Test
+    void aReleaseBefore080GetsNoLinkWhicheverEndDialsAndIsNotEnded() throws Exception {
+        BlockingQueue<String> reasons = new LinkedBlockingQueue<>();
+        Network older = new Network(plain, "127.0.0.1", "127.0.0.1", null, FeatureLevel.ONE, reasons::add);
+        Network current = Network.loopback(plain);
+        Endpoint server = listen(current, 0).endpoint();
+
+        dial(older, server);
+        dial(current, listen(older, 0).endpoint());
+
+        assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
+        assertThat(reasons).isEmpty();
+        assertThat(current.levels().common()).isEqualTo(FeatureLevel.SUPPORTED);
+
+        dial(Network.loopback(plain), server);
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
     }
 
     @Test
