@@ -35,6 +35,7 @@ All but the export's marks wait for level 3.
 | An unended branch in a grant, and its message in a link's status | `47f0ed78`, `b126d937` | Only level 3 refuses for one |
 | A feed's news without the timer's fields | `47f0ed78` | One flag stays, to stop an old leader's timer |
 | A grant's `mostHaveFiles` | `dece295b` | An old leader never sends it, so nobody borrows |
+| A handshake that refuses levels below 2, and polls' replies without a clock | `5f94ed26` | Only older releases are refused, or read that clock |
 | The call that watches accounts | `aa300045` | An old replica refuses it |
 | The number of gateways in a zone | `9c6af581` | An old node leaves it 0, so no slice is taken |
 | A gateway's report, and that it is starved | `9daa92e2`, `af04ead4` | Ignored |
