@@ -39,3 +39,45 @@ The code did not shrink: the six files that hold it went from 740 to 751 lines, 
 
 They hold in 1,202,812 states with one publisher and two jumps or restarts, and in 2,967,446 with two publishers and one. Each of ten planted bugs breaks the rule that it should.
 The model copies the order of `StreamPublisher`'s posts. It has no deep forks, settled blocks, lagging views or reporter's clock; `FeedNodeTest` has cases of those.
+
+## A publisher that stops
+
+**Problem.** Only the reporter's second round told the fleet of a known rival. A `publish` that was killed before it, or whose pipe ended on a left block without passing the head, left the dead head served in silence.
+The model had missed both, since it judged silence only after a long rest.
+
+**The model first.** A pipe may now run dry, and a new rule says that a publisher which then stops, or loses its producer, leaves no dead branch in silence. The old code breaks it in 9 and 10 steps; both are now planted bugs.
+The rules hold in 1,327,513 states with one publisher, and 3,313,212 with two. The new one covers only a head that is still the one which the pipe's branch met.
+
+**Decision.** A pipe that is off the head's branch reports as soon as it has no further line at hand: after the 20 ms that already mean "dry", or at its end. No mechanism could go: the rounds still serve a head that moves later, and a pipe that is never dry.
+
+| Option | Result |
+| --- | --- |
+| Report at once only blocks that the fleet knows | Built first. The model lost a new fork's report when another publisher moved the head away and back |
+| Report every left block as it is read | Not built. It closes the last 20 ms, but no report is withdrawn, so every replay would stop a quiet ledger's queries |
+| Fail if a pipe ends on a left block | Not built. Piping one exported block into `publish` has always ended with 0 |
+
+A pipe brought A and then its rival B to a real fleet, once for each row, on a machine with a load of about 130. The ledger then stayed quiet for 36 s.
+
+| Then | `8721fe39` | Now |
+| --- | --- | --- |
+| A again; killed as its receipt is printed | Serves B | Serves B |
+| Killed 100 or 300 ms after the receipt | Serves B | `ledger_lost` |
+| A new `publish` gets only A, and the pipe ends | Serves B | `ledger_lost` |
+| All lines are replayed in one write, to the same `publish` or a new one | Serves B, rightly | The same |
+
+The ledger's next block was served in every case.
+
+**Cost.** A replay that pauses on a left block for 20 ms, or ends there, stops the queries of a ledger that is quiet for 30 s. It used to take a pause of half a second to a second.
+
+## What no rule can tell
+
+In each case two ledgers give `publish` the same bytes, and leave the fleet in the same state. A and B are rivals, and B is the head.
+
+| Input | One ledger | The other |
+| --- | --- | --- |
+| A named file has B and then A | Went A, B, A, B, A, and these are its last two lines | Went A, B, A, B, and the file is old |
+| A named file ends on a staged C | Has just moved to C, which was staged ahead | Never did, and the file that staged C is given again |
+| A named file has only A | Has returned to A | Is on B, and the file is old |
+| The last line is B's parent, even with `"head": true` | Has gone back to it | Is on B. The line is the one from before B, and its replay pauses or is cut |
+
+So whatever `publish` does is wrong for one of the two, or refuses both. A refusal would end the documented uses of the first two inputs, and would let any repeated file or slow restart stop a quiet ledger's queries. These stay limits.

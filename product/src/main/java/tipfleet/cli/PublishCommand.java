@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,8 +104,12 @@ final class PublishCommand implements Callable<Integer> {
         for (int blocks = 0, postedAlready = 0; ; ) {
             switch (in.poll(pauseNanos)) {
                 case null -> {
-                    if (in.takenUpTo().stream().anyMatch(end::isReached)) {
+                    OptionalLong dryAtNanos = in.takenUpTo();
+                    if (dryAtNanos.stream().anyMatch(end::isReached)) {
                         publisher.finishOutgrownBranch();
+                    }
+                    if (dryAtNanos.isPresent()) {
+                        publisher.reportRest();
                     }
                 }
                 case Input.Next(BlockJson.Exported next, long _, Instant came, long pipeNanos) -> {

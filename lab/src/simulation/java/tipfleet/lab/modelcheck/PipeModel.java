@@ -33,8 +33,8 @@ import tipfleet.protocol.log.ReplicatedState;
  * {@code StreamPublisher}'s posts is copied here, without deep forks.
  *
  * <p>The ledger moves to new blocks, or returns to the end of a branch, and writes each move with or without {@code head} members. A
- * producer gives those lines in order, and may jump to any line, back or ahead. A publisher may rest, die, start anew and reach the end
- * of its input. Since a publisher may lag by any amount, the ledger makes all its moves first.
+ * producer gives those lines in order, and may jump to any line, back or ahead. A publisher may run dry, rest, die, start anew and
+ * reach the end of its input. Since a publisher may lag by any amount, the ledger makes all its moves first.
  *
  * <pre>
  * G - A1 - A2
@@ -54,7 +54,9 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         AN_OLD_FILE_RETURNS,
         THE_END_OF_A_PIPE_IS_BELIEVED,
         A_NEW_BLOCK_ON_A_LEFT_BRANCH_IS_ONLY_REPORTED,
-        A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED
+        A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED,
+        A_DRY_PIPE_WAITS_FOR_THE_ROUNDS,
+        A_PIPE_ENDS_ON_A_LEFT_BLOCK_UNREPORTED
     }
 
     /** @param jumps of producers, and restarts, in all */
@@ -217,6 +219,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
             step.accept("reads " + lines.get(now.next).block(), PipeModel::readLine);
         }
         if (now.position != null) {
+            step.accept("runs dry", PipeModel::runDry);
             step.accept("rests", PipeModel::rest);
             step.accept("dies", (_, pipe) -> pipe.isDead = true);
         }
@@ -348,6 +351,33 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
                         && position.last().height() > position.head().height());
     }
 
+    /** The next line is not at hand. The publisher may be killed before the reporter's next round. */
+    private void runDry(Pipe pipe) {
+        if (pipe.position.restsOnRival() && !has(Flaw.A_DRY_PIPE_WAITS_FOR_THE_ROUNDS)) {
+            reportNow(pipe);
+        }
+        requireNoSilenceWithout(pipe);
+    }
+
+    /** A publisher that stops can answer only for the head that its branch met. */
+    private void requireNoSilenceWithout(Pipe pipe) {
+        if (pipe.line == lines.size() - 1
+                && !pipe.position.isOvertaken(view())
+                && after(PipeModel::countToThirty).servesDeadBranch()) {
+            broken = "a stopped publisher leaves a dead branch in silence";
+        }
+    }
+
+    private void countToThirty() {
+        if (new ReplicatedState(fleet).unendedBranch() != null) {
+            apply(new Command.WarnOfFork(0, fleet.word().offeredFork().hash(), true));
+        }
+    }
+
+    private boolean servesDeadBranch() {
+        return !head().isInLineWith(ledger()) && !fleet.word().lost();
+    }
+
     /** Long enough for the reporter's rounds, and for the leader's count of 30 s. */
     private void rest(Pipe pipe) {
         if (pipe.held != null && (hasOutgrownHead(pipe) || has(Flaw.A_PAUSE_ENDS_ANY_BRANCH))) {
@@ -358,12 +388,9 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         }
         boolean stops = has(Flaw.A_MOVED_HEAD_ENDS_THE_REPORTS) && pipe.position.isOvertaken(view());
         boolean reports = pipe.position.rests() && !pipe.isIgnored && !stops && report(pipe);
-        BlockInfo unended = new ReplicatedState(fleet).unendedBranch();
-        if (unended != null) {
-            apply(new Command.WarnOfFork(0, fleet.word().offeredFork().hash(), true));
-        }
+        countToThirty();
         boolean knowsLedger = pipe.line == lines.size() - 1;
-        if (knowsLedger && !head().isInLineWith(ledger()) && !fleet.word().lost()) {
+        if (knowsLedger && servesDeadBranch()) {
             broken = "a dead branch is served in silence";
         } else if (knowsLedger && head() == ledger() && reports) {
             broken = "a pipe that is on the head disputes it";
@@ -383,18 +410,25 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
     private void loseProducer(Pipe pipe) {
         if (has(Flaw.THE_END_OF_A_PIPE_IS_BELIEVED) || !pipe.position.mayBeCutReplay()) {
             endInput(pipe);
-        } else if (!pipe.position.isOvertaken(view())) {
-            report(pipe);
         }
+        if (pipe.position.restsOnRival()
+                && !(has(Flaw.A_PIPE_ENDS_ON_A_LEFT_BLOCK_UNREPORTED) && pipe.position.kind() == Kind.LEFT)) {
+            reportNow(pipe);
+        }
+        requireNoSilenceWithout(pipe);
         pipe.isDead = true;
     }
 
     private void reportIfNew(Pipe pipe) {
         if (pipe.position.kind() == Kind.NEW) {
             pipe.position = pipe.position.resting();
-            if (!pipe.position.isOvertaken(view())) {
-                report(pipe);
-            }
+            reportNow(pipe);
+        }
+    }
+
+    private void reportNow(Pipe pipe) {
+        if (!pipe.position.isOvertaken(view())) {
+            report(pipe);
         }
     }
 

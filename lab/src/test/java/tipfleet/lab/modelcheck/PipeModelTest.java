@@ -29,7 +29,9 @@ class PipeModelTest {
         "AN_OLD_FILE_RETURNS, 1, a replay moves the head back",
         "THE_END_OF_A_PIPE_IS_BELIEVED, 1, a replay moves the head back",
         "A_NEW_BLOCK_ON_A_LEFT_BRANCH_IS_ONLY_REPORTED, 1, the ledger's next block does not end the refusals",
-        "A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED, 2, a pipe that is on the head disputes it"
+        "A_BLOCK_THAT_ANOTHER_FOLLOWED_IS_STILL_REPORTED, 2, a pipe that is on the head disputes it",
+        "A_DRY_PIPE_WAITS_FOR_THE_ROUNDS, 1, a stopped publisher leaves a dead branch in silence",
+        "A_PIPE_ENDS_ON_A_LEFT_BLOCK_UNREPORTED, 1, a stopped publisher leaves a dead branch in silence"
     })
     void aPlantedBugBreaksItsRule(Flaw flaw, int publishers, String rule) {
         assertThat(counterExample(new Setup(flaw, publishers, 3, 1))).endsWith("VIOLATION: " + rule);

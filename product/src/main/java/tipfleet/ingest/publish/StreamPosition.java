@@ -92,6 +92,11 @@ public record StreamPosition(
         return kind == Kind.RETURN;
     }
 
+    /** Whether a pipe that runs dry or ends here must report at once, since its publisher may not live for another second. */
+    public boolean restsOnRival() {
+        return rests && kind != Kind.FOLLOWED;
+    }
+
     /** Whether a pipe that ends here may have lost its producer in a replay, so that its end must not move the head. */
     public boolean mayBeCutReplay() {
         return rests && (kind == Kind.RETURN || kind == Kind.STAGED);

@@ -84,6 +84,7 @@ public final class StreamPublisher implements AutoCloseable {
 
     private @Nullable Hash lineEnd;
     private boolean mayPause;
+    private boolean isRestReported;
 
     /** The reporter's thread reads this and {@link #wantsHead}. Null before the first block. */
     private volatile @Nullable StreamPosition position;
@@ -122,6 +123,7 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private void publishFirst(List<BlockJson.Exported> ready) throws IOException, InterruptedException {
+        isRestReported = false;
         if (repeatsHeldBranch(ready.getFirst())) {
             return;
         }
@@ -132,7 +134,7 @@ public final class StreamPublisher implements AutoCloseable {
         advance(newest);
         if (mayPause && !endsStaged) {
             position = position().resting();
-            // Later blocks of that branch are left to the reporter's rounds.
+            // Later blocks of that branch are reported when the pipe runs dry, or in the reporter's rounds.
             if (before == null
                     || !before.rests()
                     || !before.first().equals(position().first())) {
@@ -499,6 +501,14 @@ public final class StreamPublisher implements AutoCloseable {
         return deep != null ? deep.lead() > 0 : held != null && position().hasOutgrownHead();
     }
 
+    /** The pipe has no further line at hand, so the ledger may be on the last. A replay that is read in one go reports nothing. */
+    public void reportRest() throws InterruptedException {
+        if (!isRestReported && position != null && position().restsOnRival()) {
+            forks.reportNow(position());
+        }
+        isRestReported = true;
+    }
+
     /** The input has paused. */
     public void finishOutgrownBranch() throws IOException, InterruptedException {
         if (hasOutgrownHead()) {
@@ -506,10 +516,14 @@ public final class StreamPublisher implements AutoCloseable {
         }
     }
 
-    /** Finishes the branch, unless a pipe ends on a rival that the fleet knows. That is reported and fails, unless another publisher has followed it. */
+    /**
+     * Finishes the branch, unless a pipe ends on a staged rival or a return. That fails, unless another publisher has followed it. A pipe
+     * that ends off the head's branch is reported.
+     */
     public void endInput() throws IOException, InterruptedException {
         if (!mayPause || !position().mayBeCutReplay()) {
             finishBranch();
+            reportRest();
         } else if (position().seenIn(client.ledger()).mayBeCutReplay()) {
             forks.reportNow(position());
             BlockHeader last = position().last();
