@@ -59,6 +59,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [The Raft library](raft-library.md) | MicroRaft takes our threads, clock and store; the log file, timers and recovery are our own. |
 | [Scale](coordinator-scale.md) | What broke, in order, as one leader was taken to thousands of replicas. Its work on the handover is **replaced** by [polls](polls.md). |
 | [Recovery](coordinator-recovery.md) | One rule replaced five mechanisms: no node votes from its own disk, and a lost quorum returns as a new Raft group. |
+| [An old site that lives beside a restore](a-live-old-site.md) | It cannot learn of the restore without the archive, and serves tips that the restored fleet lacks. It keeps their blocks, and says how to post them. |
 | [Tips from replicas](tips-from-replicas.md) | A new leader waited for replicas, and adopted their chain. **Replaced** by [recovery](coordinator-recovery.md). |
 | [Restored logs](restored-logs.md) | A node told a restored folder by its inode times. **Replaced** by [recovery](coordinator-recovery.md). |
 | [Rolled-back volumes](rolled-back-volumes.md) | The feed vouched for the coordinator's log. **Replaced** by [recovery](coordinator-recovery.md). |

@@ -158,6 +158,15 @@ final class Candidates {
         return logCount() < logs.values().stream().filter(log -> !log.blank()).count();
     }
 
+    /** The last tip that the logs have served, if the archive's record went on without it. */
+    Optional<StrandedTip> strandedTip() {
+        Offer newest = logs.values().stream().map(Log::offer).reduce(nothing, Offer::newer);
+        return record != null && record.lacksServedTipOf(newest)
+                ? Optional.of(
+                        new StrandedTip(newest.tips().started(), record.tips().chosen()))
+                : Optional.empty();
+    }
+
     /** Whether most members have logs that count, and agree on the restores. Without the archive, nothing else shows which are left. */
     boolean mostLogsAgree() {
         return Collections.frequency(restoresOfLogs(), fleetsRestores()) >= majority;

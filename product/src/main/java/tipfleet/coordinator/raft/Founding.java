@@ -221,7 +221,14 @@ final class Founding {
 
     private Progress decide(boolean restoring, long now) {
         if ((looked || claimStored) && candidates.logCount() == 0 && !restoring) {
-            return new Abandoned(candidates.hasLeftLog() ? LEFT : "no node that answered has a log");
+            return new Abandoned(
+                    candidates.hasLeftLog()
+                            ? LEFT
+                                    + candidates
+                                            .strandedTip()
+                                            .map(tip -> ". " + tip.describe())
+                                            .orElse("")
+                            : "no node that answered has a log");
         }
         if (tooFewLogsAgree()) {
             return new Pending();
