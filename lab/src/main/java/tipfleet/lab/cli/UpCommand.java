@@ -216,7 +216,7 @@ final class UpCommand implements Callable<Integer> {
         System.out.printf("""
                 Ledger:       synthetic, %2$s every %3$d ms
 
-                Try:
+                Once the first block appears below, try:
                   curl %1$s/v1/tip
                   curl %1$s/v1/accounts/%4$s
                   curl '%1$s/v1/accounts/%4$s/transactions?limit=2'
