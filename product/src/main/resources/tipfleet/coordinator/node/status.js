@@ -6,6 +6,7 @@ const STATES = ["serving", "catching_up", "benched", "gone"];
 const byId = (id) => document.getElementById(id);
 const words = (name) => name.replaceAll("_", " ");
 const number = (value) => value.toLocaleString("en");
+const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 let fleet = null;
 
@@ -51,10 +52,10 @@ function drawStorage() {
     return;
   }
   byId("copies").textContent = `${number(storage.tipAtReplicas)} of the tip`;
-  byId("copies-detail").textContent = `The head is at ${number(storage.headAtReplicas)} replicas and ${storage.headAtFeeds} feeds`;
-  byId("archive").textContent = `${number(storage.unarchivedBlocks)} blocks behind`;
+  byId("copies-detail").textContent = `The head is at ${count(storage.headAtReplicas, "replica")} and ${count(storage.headAtFeeds, "feed")}`;
+  byId("archive").textContent = `${count(storage.unarchivedBlocks, "block")} behind`;
   byId("archive-detail").textContent =
-    `Records are ${(storage.unrecordedMillis / 1000).toFixed(1)} s behind; ${number(storage.archiveReads)} reads by replicas`;
+    `Records are ${(storage.unrecordedMillis / 1000).toFixed(1)} s behind; ${count(storage.archiveReads, "read")} by replicas`;
 }
 
 function drawGateways() {
@@ -66,7 +67,7 @@ function drawGateways() {
   const failing = (gateway) => refused(gateway) > (gateway.traffic.refusalsPerSecond.over_quota ?? 0) || !gateway.replicasReady;
   byId("requests").textContent = gateways.length ? `${rate(sum(gateways.map(({ traffic }) => traffic.requestsPerSecond)))} a second` : "unknown";
   byId("requests-detail").textContent = gateways.length
-    ? `${rate(sum(gateways.map(refused)))} a second are refused; ${gateways.length} ${gateways.length > 1 ? "gateways" : "gateway"}`
+    ? `${rate(sum(gateways.map(refused)))} a second are refused; ${count(gateways.length, "gateway")}`
     : "No gateway reports";
   byId("gateway-list").hidden = !gateways.length;
   byId("gateways-listed").textContent = "In the last 10 s" + (gateways.length > MOST_ROWS ? `; the first ${MOST_ROWS} are shown` : "");
