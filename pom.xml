@@ -18,8 +18,8 @@
     <tipfleet.home>${maven.multiModuleProjectDirectory}</tipfleet.home>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Tests tagged "tools" need programs other than the JDK, and "long" ones are long fault runs. -Ptools adds both. -->
-    <excludedGroups>tools,long</excludedGroups>
+    <!-- Tests tagged "tools" need programs other than the JDK. -Ptools adds them. -->
+    <excludedGroups>tools</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
     <!-- Maven runs single classes, and scripts/test the suite: its Plan has the same JVM options as here. -->
     <!-- How many test classes run at once, for each core. An *IT class runs a fleet of about eight processes. -->

@@ -210,6 +210,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [A short test command](test-time.md) | The quick compiler, more classes at once, and long fault runs left to `--all`. On two cores the chaos run still refuses late. |
 | [Why the follower's tests timed out](anvil-hangs-in-tests.md) | Anvil deadlocks if it mines during a trace, so the fixture keeps the two apart. |
 | [Lanes for the tests](test-lanes.md) | One queue of jobs, each on its own cores and in its own namespaces, and what a failure leaves behind. |
+| [A short suite by one list](short-suite.md) | One list says which classes are long. The rest take under nine minutes on four cores. |
 | [The baseline](baseline.md) | Against the first commit that ran, the work up to 0.4.0 cut the worst wait to a fifth, for 40 ms more tip lag. |
 | [Real machines](real-machines.md) | What broke at each size from 12 machines to 926, up to 0.4.0. |
 | [The figures of 0.4.0](figures-of-0.4.0.md) | Its fleets of up to 926 replicas, its one core beside nginx and PostgreSQL, its gateway and its coordinator. |

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.FreePorts;
@@ -20,7 +19,6 @@ import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.Ports;
 
 /** Three real coordinator processes. Each story ends with the tip moving on from the last one served. */
-@Tag("long")
 class CoordinatorFaultsIT {
 
     private Path folder;

@@ -15,7 +15,6 @@ import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +29,6 @@ import tipfleet.testing.KnownIssue;
 
 /** Three real coordinator processes that reach each other only through proxies, which delay what passes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Tag("long")
 class SlowLinksIT {
     private final List<DelayProxy> proxies = new ArrayList<>();
 

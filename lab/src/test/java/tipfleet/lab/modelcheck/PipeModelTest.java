@@ -3,13 +3,11 @@ package tipfleet.lab.modelcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.lab.modelcheck.PipeModel.Flaw;
 import tipfleet.lab.modelcheck.PipeModel.Setup;
 
-@Tag("long")
 class PipeModelTest {
     @ParameterizedTest
     @CsvSource({"1, 3, 2", "2, 3, 1"})

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -18,7 +17,6 @@ import tipfleet.lab.promises.HandLedger.Block;
  * P2 and P5 on default settings, when every coordinator node comes back from a backup, and the replicas that start first
  * know no better. No story needs an operator.
  */
-@Tag("long")
 class BackupsIT {
     private static final List<String> TWO = List.of("replica-0", "replica-1");
     private static final List<String> THREE = List.of("replica-2", "replica-3", "replica-4");

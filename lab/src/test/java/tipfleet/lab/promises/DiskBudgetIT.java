@@ -8,13 +8,11 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 
 /** A fleet whose history is several times its replicas' disks, under the load client's checks. */
-@Tag("long")
 class DiskBudgetIT {
     private static final long BUDGET_BYTES = 30_000_000;
 

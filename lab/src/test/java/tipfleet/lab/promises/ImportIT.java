@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +16,6 @@ import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.runtime.os.Folders;
 
 /** A fleet that starts from an import. */
-@Tag("long")
 class ImportIT {
     private final HandLedger ledger = new HandLedger();
 

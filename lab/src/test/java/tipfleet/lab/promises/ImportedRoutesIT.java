@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -27,7 +26,6 @@ import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.blockjson.BlockJson;
 
 /** Compares both kinds of import with a posted ledger, on every route that a replica answers from its own data. */
-@Tag("long")
 class ImportedRoutesIT {
     private static final String REPLICA = "replica-0";
     private static final int BLOCKS = 340;

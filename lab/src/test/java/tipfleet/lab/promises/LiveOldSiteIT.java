@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -24,7 +23,6 @@ import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.testing.KnownIssue;
 
 /** {@code restore --force} at a second site, while the first is alive and cut off from the archive. */
-@Tag("long")
 class LiveOldSiteIT {
     /** More than the fork window, so that the old site settles some. */
     private static final int LATE_TIPS = 20;

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.runtime.net.Mappers;
@@ -20,7 +19,6 @@ class LoadIT {
     Path folder;
 
     @Test
-    @Tag("long")
     void theBenchmarkChecksEveryAnswerPrintsItsNumbersAndLeavesNothingBehind() throws Exception {
         var bench = Launcher.run(arguments(
                 "bench --replicas 3 --rate 200 --duration 4s --warm-up 1s --search-steps 1 --search-step-time 1s",

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +20,6 @@ import tools.jackson.databind.JsonNode;
 
 /** How a coordinator that has lost its quorum comes back, with the archive and without. The stories share one fleet. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Tag("long")
 class LostQuorumIT {
     private static final String A = "coordinator-0";
     private static final String B = "coordinator-1";

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +34,6 @@ import tipfleet.lab.record.FaultLog;
 
 /** Puts a lying proxy in front of a real replica, to show that the client, its record and the checker notice together. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Tag("long")
 class PlantedBugsIT {
     private static final Duration RUN = Duration.ofSeconds(3);
 

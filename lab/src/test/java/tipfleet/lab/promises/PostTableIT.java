@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +16,6 @@ import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.protocol.chain.FeatureLevel;
 
 /** One table of posts and results, which must hold whether a fork is within the window or needs a rewind, and through any feeds. */
-@Tag("long")
 class PostTableIT {
     /** How the fleet is told that a fork is deep. */
     enum Notice {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The same posts have the same results in a fork within the window and in a deep one, through one feed and through two in turn. */
-@Tag("long")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PostsAtAnyDepthIT {
     private final HandLedger ledger = new HandLedger();

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -62,7 +61,6 @@ class RestartsIT {
 
     /** Only the two disks that go back ever had the later tips. The replica that is likeliest to be heard knows none. */
     @Test
-    @Tag("long")
     void twoOldCoordinatorDisksAndALaggingThirdGetTheirTipsBackFromTheReplicas(@TempDir Path directory)
             throws Exception {
         try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none")) {

@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.runtime.os.Folders;
 
 /** {@code tipfleet restore} on an archive whose catalogs and records are not of one time. Every coordinator disk is lost. */
-@Tag("long")
 class RestoreIT {
     private GoldenFleet golden;
     private UpFleet fleet;

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +19,6 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tools.jackson.databind.JsonNode;
 
 /** Release 0.8.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
-@Tag("long")
 class RollingUpgradeIT {
     private static final String RELEASE = "4c771d62";
     private static final String HOME = Launcher.HOME.toString();

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +37,6 @@ class SeveralFeedsIT {
     private final Block first = blocks.block(1, new Hash(9, 9, 9, 9), 5);
 
     @Test
-    @Tag("long")
     void losingAFeedForGoodCostsTheTipUnderThreeSecondsAndNoOperator() throws Exception {
         try (var fleet = new UpFleet(
                 directory.resolve("fleet"),
@@ -89,7 +87,6 @@ class SeveralFeedsIT {
     }
 
     @Test
-    @Tag("long")
     void aSecondFeedUnderOneNameIsRefusedAndTheFirstGoesOn() throws Exception {
         HandLedger ledger = new HandLedger();
         try (var fleet =

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -57,7 +56,6 @@ class StoredFleetIT {
     }
 
     @Test
-    @Tag("long")
     void theArchiveIsBoundThoughNoBlockComesAndOnlyARestoreLetsAnOldBackupTakeItsPlace() throws Exception {
         try (UpFleet fleet = up()) {
             new ArchiveFolder(fleet).awaitLogHash();
@@ -81,7 +79,6 @@ class StoredFleetIT {
     }
 
     @Test
-    @Tag("long")
     void aBackupIsRestoredAndTakesTheLaterBlocksAgain() throws Exception {
         try (UpFleet fleet = up()) {
             fleet.ids().forEach(fleet::kill);

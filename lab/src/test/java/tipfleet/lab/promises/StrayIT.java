@@ -5,14 +5,12 @@ import static tipfleet.lab.promises.UpFleet.eventually;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.runtime.os.Folders;
 
 /** A test network is reset: the fleet is made again with the same credentials, and one replica keeps its old folder. */
-@Tag("long")
 class StrayIT {
     private static final String STRAY = "replica-0";
 

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -75,7 +74,6 @@ class SurvivorsIT {
     }
 
     @Test
-    @Tag("long")
     void replicasAreReplacedUnderNewNamesWithNoDrainAndTheFleetThenRestarts() throws Exception {
         start(3);
         Deque<String> live = new ArrayDeque<>(fleet.ids("replica"));
@@ -94,7 +92,6 @@ class SurvivorsIT {
     }
 
     @Test
-    @Tag("long")
     void retiredAndDrainedReplicasAreNotAwaitedWhenTheCoordinatorRestartsWithNoFeed() throws Exception {
         start(10);
         List<String> retired = fleet.ids("replica").subList(0, 8);

@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
@@ -25,7 +24,6 @@ import tipfleet.runtime.os.Resources;
  * Imports, backups and put-backs that go wrong, each beside a fault of the fleet, while the ledger forks and every answer is checked. {@code
  * -Dtools.seed=N} draws another mix.
  */
-@Tag("long")
 class ToolFaultsIT {
     private static final long SEED = Long.getLong("tools.seed", 1);
 

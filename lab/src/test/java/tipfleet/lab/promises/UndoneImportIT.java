@@ -6,14 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.runtime.os.Folders;
 
 /** A restore from an earlier backup undoes an import, but not in the folder of a replica that was away. */
-@Tag("long")
 class UndoneImportIT {
     private final HandLedger ledger = new HandLedger();
 

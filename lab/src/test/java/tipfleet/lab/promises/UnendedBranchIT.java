@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.protocol.chain.FeatureLevel;
 
 /** A fork whose publisher falls silent before it has outgrown the head, on real processes. */
-@Tag("long")
 class UnendedBranchIT {
     private final HandLedger ledger = new HandLedger();
 

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -69,7 +68,6 @@ class UpgradeIT {
     }
 
     @Test
-    @Tag("long")
     void theFirstStartWaitsForEveryCoordinatorNodeAndALaterBackupOf040IsJustAnOldDisk() throws Exception {
         UpFleet fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--ledger", "none");
         try (fleet) {
@@ -103,7 +101,6 @@ class UpgradeIT {
     }
 
     @Test
-    @Tag("long")
     void answersSayWhereHistoryBeginsOnlyOnceEveryCoordinatorNodeAndAReplicaHaveRunTogether() throws Exception {
         try (UpFleet fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--ledger", "none")) {
             stopAndPutTheFoldersBack(fleet);

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.coordinator.node.ArchiveRecords;
@@ -30,7 +29,6 @@ import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.catalog.ArchivedCatalogs;
 
 /** Streams that watch accounts, and posts of accounts, on a whole fleet with its real indexes. */
-@Tag("long")
 class WatchIT {
     private static final List<String> SERVERS = List.of("gateway-0", "gateway-1", "replica-0", "replica-1");
 

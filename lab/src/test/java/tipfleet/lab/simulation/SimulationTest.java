@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,7 +21,6 @@ class SimulationTest {
     }
 
     @Test
-    @Tag("long")
     void thousandReplicasKeepEveryPromiseThroughFaultsAndShortPauses() {
         World world = World.serving(Setup.of(1_000).withQueryGap(Timing.SECOND), 1);
 
@@ -41,7 +39,6 @@ class SimulationTest {
     }
 
     @Test
-    @Tag("long")
     void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
         for (LongFunction<Optional<String>> trial : List.of(new ForkTrial(), new ForkTrial.Late())) {
             assertThat(LongStream.range(0, 500).parallel().mapToObj(trial).flatMap(Optional::stream))
@@ -61,25 +58,21 @@ class SimulationTest {
     }
 
     @Test
-    @Tag("long")
     void noRestoreFromABackupMovesTheTipBack() {
         assertThat(new RestoreTrial().failures(1_000)).isEmpty();
     }
 
     @Test
-    @Tag("long")
     void norDoesOneThatTakesTheFeedBackToo() {
         assertThat(new QuorumTrial().failures(1_000)).isEmpty();
     }
 
     @Test
-    @Tag("long")
     void theRealLogKeepsEveryPromiseThroughRestartsOldDisksAndArchiveFaults() {
         RecoveryScenario.TRIALS.forEach(trial -> assertThat(trial.failures(150)).isEmpty());
     }
 
     @Test
-    @Tag("long")
     void theTipCrossesWholeBranchesInOneStepThroughEveryFault() {
         assertThat(LongStream.range(0, 500)
                         .mapToObj(new Scenario.WholeBranches())
@@ -99,7 +92,6 @@ class SimulationTest {
     }
 
     @Test
-    @Tag("long")
     void rewindsKeepEveryPromiseThroughFaultsOldDisksAndLateRequests() {
         assertThat(new RewindTrial().failures(100)).isEmpty();
     }
@@ -111,7 +103,6 @@ class SimulationTest {
 
     @ParameterizedTest
     @EnumSource
-    @Tag("long")
     void plantedBugIsCaughtByThePromiseThatItBreaks(PlantedBug bug) {
         assertThat(bug.failures(2_000)
                         .filter(failure -> failure.startsWith(bug.promise()))

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
@@ -109,7 +108,6 @@ class GatewayIT {
     }
 
     @Test
-    @Tag("long")
     void passesOnNothingFromStraysInItsListAndNamesThem() throws Exception {
         try (LocalFleet ours = start("ours", 1, settings -> settings);
                 LocalFleet theirs = start("theirs", 2, settings -> settings)) {

@@ -168,7 +168,6 @@ class FrontDoorIT {
 
     /** Without the limits these clients would make the replica hold over 400 MB, and it stops when memory runs out. */
     @Test
-    @Tag("long")
     void replicaWithLittleMemoryOutlastsClientsThatNeverFinishOrRead() throws Exception {
         LocalNode replica = replicas.getFirst();
         int port = replica.endpoint().port();
@@ -203,7 +202,6 @@ class FrontDoorIT {
     }
 
     @Test
-    @Tag("long")
     void replicaWithFewDescriptorsLeavesNoClientInSilenceAndGoesOnImporting() throws Exception {
         LocalNode replica = replicas.getFirst();
         int port = replica.endpoint().port();

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.FleetSettings;
@@ -26,7 +25,6 @@ import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 
-@Tag("long")
 class FeedSinksIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

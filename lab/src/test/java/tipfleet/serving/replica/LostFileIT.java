@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
@@ -24,7 +23,6 @@ import tipfleet.runtime.net.ApiClient;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tools.jackson.databind.JsonNode;
 
-@Tag("long")
 class LostFileIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 

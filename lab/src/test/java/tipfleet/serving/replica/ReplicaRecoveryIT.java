@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.FleetSettings;
@@ -26,7 +25,6 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.serving.importing.PeerApi;
 import tools.jackson.databind.JsonNode;
 
-@Tag("long")
 class ReplicaRecoveryIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final LedgerSettings LEDGER = LedgerSettings.of(7, 2_000, Duration.ofMillis(10));

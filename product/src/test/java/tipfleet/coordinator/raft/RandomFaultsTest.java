@@ -14,13 +14,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replay or widen with {@code -Draft.firstSeed=N -Draft.seeds=N}. */
-@Tag("long")
 class RandomFaultsTest {
     private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 0);
     private static final long SEEDS = Long.getLong("raft.seeds", 40);

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tipfleet.testing.Mutant;
 
@@ -16,7 +15,6 @@ import tipfleet.testing.Mutant;
  * Every seat has two hosts, and the two sets meet only in the archive. Hosts of either come and go at random, and now and then
  * everything is restored from a backup. No commit that was recorded since the last restore may be lost.
  */
-@Tag("long")
 class RandomRivalsTest {
     private static final long SEEDS = Long.getLong("raft.seeds", 60);
 

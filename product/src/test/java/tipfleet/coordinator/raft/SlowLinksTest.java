@@ -6,14 +6,12 @@ import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that are slow without being cut. All times are simulated. */
-@Tag("long")
 class SlowLinksTest {
     private static final int SEEDS = 20;
 

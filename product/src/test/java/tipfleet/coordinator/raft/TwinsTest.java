@@ -5,14 +5,12 @@ import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Two processes with one name, under random cuts and pauses. Both get whatever is sent to the name. Claims are dropped,
  * since a founding by the new process while the old one is cut off is outside the promises.
  */
-@Tag("long")
 class TwinsTest {
     @Test
     void noCommitIsReplacedAndTheOlderProcessStops() {

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The {@link RoomSimulation}'s faults, in a fleet that shares its history and is wiped again and again, so that its replicas borrow blocks. */
-@Tag("long")
 class BorrowingSimulationTest extends RoomSimulation {
     private static final int ROOM_UNITS = 400;
 

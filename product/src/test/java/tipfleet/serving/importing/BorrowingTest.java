@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
@@ -17,7 +16,6 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.index.Indexes;
 
 /** One of eight replicas is wiped while some settled blocks, an abandoned one among them, are not sealed. */
-@Tag("long")
 class BorrowingTest {
     private ImportFleet fleet;
     private ImportNode wiped;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tipfleet.testing.Mutant;
 
 /** {@code -Droom.seed=N} replays a seed, and {@code -Droom.seeds=N} runs so many from there. */
-@Tag("long")
 class RoomSimulationTest {
     @TempDir
     Path folder;

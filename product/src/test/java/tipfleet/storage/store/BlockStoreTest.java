@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
@@ -60,7 +59,6 @@ class BlockStoreTest {
     }
 
     @Test
-    @Tag("long")
     void readersSeeTheModelWhileBlocksSettleUnderThem() throws Exception {
         List<Block> chain = new ArrayList<>(List.of(first));
         while (chain.size() < 120) {

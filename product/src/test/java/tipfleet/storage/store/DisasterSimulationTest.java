@@ -3,14 +3,12 @@ package tipfleet.storage.store;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Ddisaster.seed=N} replays a seed, and {@code -Ddisaster.seeds=N} runs so many from there. */
-@Tag("long")
 class DisasterSimulationTest {
     @TempDir
     Path folder;

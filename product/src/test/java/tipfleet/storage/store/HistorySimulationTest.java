@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +16,6 @@ import tipfleet.testing.HistoryBug;
 import tipfleet.testing.Mutant;
 
 /** {@code -Dhistory.seed=N} replays a seed, and {@code -Dhistory.seeds=N} runs so many from there. */
-@Tag("long")
 class HistorySimulationTest {
     @TempDir
     Path folder;

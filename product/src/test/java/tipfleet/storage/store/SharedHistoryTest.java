@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,7 +106,6 @@ class SharedHistoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 9})
-    @Tag("long")
     void historyOutgrowsTheDisksAndEveryAnswerStaysRight(int size) throws IOException {
         try (StoreFleet fleet = new StoreFleet(folder, size, size, TIGHT)) {
             for (int stretch = 0; stretch < 4; stretch++) {

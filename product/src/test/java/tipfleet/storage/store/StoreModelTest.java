@@ -20,7 +20,6 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import net.jqwik.api.Tag;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
@@ -35,7 +34,6 @@ import tipfleet.testing.Mutant;
 import tipfleet.testing.Mutant.Edit;
 
 /** The store against {@link ListLedger}, over random fork trees, sealing, restarts and power cuts at any step of a write. */
-@Tag("long")
 class StoreModelTest {
     private static final int STEPS = 110;
 

@@ -32,16 +32,18 @@ final class Plan {
     private static final String TEST_CLASS = ".*(Test|IT)";
 
     private static final int UNIT_CORES = 2;
-    private static final int UNIT_SECONDS = 10;
+    private static final int UNIT_SECONDS = 2;
     private static final int FLEET_CORES = 4;
     private static final int FLEET_SECONDS = 40;
 
     /** Twice what a chaos run needs to leave its nodes the optimising compiler. */
     private static final int ALONE_CORES = 16;
 
+    /** The seconds are for one class. */
     private record Size(int seconds, int cores) {}
 
     private final Path home;
+    private final boolean all;
     private final String tags;
     private final int fleetCores;
     private final Map<String, Size> listed = new HashMap<>();
@@ -49,7 +51,8 @@ final class Plan {
     /** Plans the tests for a machine with this many cores. */
     Plan(Path home, boolean all, int cores) throws IOException {
         this.home = home;
-        tags = all ? EVERY_TAG : "!tools & !long";
+        this.all = all;
+        tags = all ? EVERY_TAG : "!tools";
         // The short suite's fleets do with two cores, so that a laptop runs two at once.
         fleetCores = all ? FLEET_CORES : Math.clamp(cores / 2, UNIT_CORES, FLEET_CORES);
         for (String line : Files.readAllLines(home.resolve("scripts/long-tests.txt"))) {
@@ -68,6 +71,7 @@ final class Plan {
         return job(
                 "lint",
                 Kind.LINT,
+                1,
                 List.of(
                         "./mvnw",
                         "-B",
@@ -76,18 +80,19 @@ final class Plan {
                         "test-compile"));
     }
 
-    /** The classes of these simple names, or all if none is given. */
+    /** The classes of these simple names, or the whole suite if none is given. The short suite has no long class. */
     List<Job> tests(Set<String> names) throws IOException {
         List<Job> jobs = new ArrayList<>();
         for (String module : MODULES.keySet()) {
             for (Kind kind : List.of(Kind.TESTS, Kind.ALONE)) {
                 String selected = "(%s) & %salone".formatted(tags, kind == Kind.ALONE ? "" : "!");
                 Map<String, List<Class<?>>> groups = find(module, selected).stream()
-                        .filter(type -> names.isEmpty() || names.contains(type.getSimpleName()))
+                        .filter(type -> names.isEmpty() ? all || !isLong(type) : names.contains(type.getSimpleName()))
                         .collect(groupingBy(
                                 type -> names.isEmpty() ? group(type) : type.getSimpleName(), TreeMap::new, toList()));
                 for (var group : groups.entrySet()) {
-                    jobs.add(job(group.getKey(), kind, fork(module, selected, group.getValue())));
+                    List<Class<?>> classes = group.getValue();
+                    jobs.add(job(group.getKey(), kind, classes.size(), fork(module, selected, classes)));
                 }
             }
         }
@@ -109,9 +114,9 @@ final class Plan {
         return home.resolve(module, MODULES.get(module));
     }
 
-    private Job job(String name, Kind kind, List<String> command) {
+    private Job job(String name, Kind kind, int classes, List<String> command) {
         Size size = size(name);
-        return new Job(name, kind, kind == Kind.ALONE ? ALONE_CORES : size.cores(), size.seconds(), command);
+        return new Job(name, kind, kind == Kind.ALONE ? ALONE_CORES : size.cores(), classes * size.seconds(), command);
     }
 
     private Size size(String name) {
@@ -121,7 +126,11 @@ final class Plan {
 
     private String group(Class<?> type) {
         String name = type.getSimpleName();
-        return startsProcesses(name) || listed.containsKey(name) ? name : type.getPackageName();
+        return startsProcesses(name) || isLong(type) ? name : type.getPackageName();
+    }
+
+    private boolean isLong(Class<?> type) {
+        return listed.containsKey(type.getSimpleName());
     }
 
     private static boolean startsProcesses(String name) {

@@ -26,12 +26,15 @@ import tipfleet.testing.suite.Job.Kind;
 /** What {@code scripts/test} runs once it has built everything. See journal/test-lanes.md. */
 @Command(
         name = "scripts/test",
-        description = "Checks the format and lint, and runs the tests, each class on cores of its own.")
+        description = "Checks the format and lint, and runs the short tests, each job on cores of its own.")
 public final class Suite implements Callable<Integer> {
     /** Ends a job that hangs, while there is still time to report it. */
     private static final Duration PATIENCE = Duration.ofMinutes(30);
 
-    @Option(names = "--all", description = "Add the tests tagged long or tools, and give each job its own namespaces.")
+    @Option(
+            names = "--all",
+            description =
+                    "Add the classes in scripts/long-tests.txt and the tests tagged tools, and give each job its own namespaces.")
     private boolean all;
 
     @Option(names = "--times", paramLabel = "N", description = "Run each class N times. Any failure fails the whole.")
@@ -40,7 +43,9 @@ public final class Suite implements Callable<Integer> {
     @Option(names = "--help", usageHelp = true, description = "Show this help.")
     boolean help;
 
-    @Parameters(paramLabel = "CLASS", description = "Run only these classes, such as ForksIT, and no lint.")
+    @Parameters(
+            paramLabel = "CLASS",
+            description = "Run only these classes, long or short, such as ForksIT, and no lint.")
     private Set<String> names = new TreeSet<>();
 
     private final Path home = Path.of("").toAbsolutePath();
