@@ -52,7 +52,7 @@ What is left of 1,000 receipts: the search of the runs 22%, reading the transact
 
 Of a replica's time for 20 balances, parsing took 16%, the look-ups 22% and system calls 23%. The floor is 0.05 ms.
 
-1. **No general parser for the usual calls.** Jackson reads through a `Reader` when it keeps no table of names, and builds a map for each call. `PlainCalls` takes 3.5 to 6.1 µs for 20 calls, against 13.6 to 14.6, in seven alternating turns in one process.
+1. **No general parser for the usual calls.** Jackson reads through a `Reader` when it keeps no table of names, and builds a map for each call. `PlainCalls` takes 3.5 to 6.1 µs for 20 calls, against 13.6 to 14.6, in seven alternating turns in one process. In three alternating pairs of warm processes it took 3.5 to 4.8 µs against 7.5 to 9.9, and for one call 0.17 to 0.20 against 0.53 to 0.69.
 2. **Prefetching a batch's look-ups**, as REST does. A replica took 330 µs with it and 282 without, so it was taken out, by the commit "Take the prefetch of batches out again". That run was far from warm, and deserves repeating on a quiet machine.
 
 In that run, through the gateway, a batch took 726 µs before and 510 with the new parser, and REST took 736 and 851. Unchanged code differed by 15%, at ten times its warm cost, so no ratio follows from it.

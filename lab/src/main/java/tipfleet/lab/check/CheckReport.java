@@ -23,10 +23,6 @@ public final class CheckReport {
                 ServiceCheck.judge(run, conditions));
     }
 
-    public List<PromiseResult> verdicts() {
-        return verdicts;
-    }
-
     public List<PromiseResult.Promise> with(PromiseResult.Status status) {
         return verdicts.stream()
                 .filter(verdict -> verdict.status() == status)

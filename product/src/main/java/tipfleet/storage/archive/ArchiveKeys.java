@@ -91,10 +91,6 @@ public final class ArchiveKeys {
         return key.endsWith(SPARE) ? key.substring(0, key.length() - SPARE.length()) : key;
     }
 
-    public static String run(String name) {
-        return checked(RUNS + name);
-    }
-
     /** Every read checks its key, and a regular expression took a tenth of a read's time. */
     static boolean isKey(String text) {
         int parts = 1;

@@ -77,12 +77,7 @@ public final class ArchivedMembers {
         return bundle.length;
     }
 
-    /** All that is sound of the bundle that ends at that height. One that is missing is empty, and begins at height 0. */
-    public Bundle read(long lastHeight, Duration timeout) throws ArchiveAwayException {
-        return parse(archive.get(key(lastHeight), timeout).orElse(new byte[0]), lastHeight);
-    }
-
-    /** The same, from the bytes under its {@link #key}. */
+    /** All that is sound of the bundle that ends at that height, from the bytes under its {@link #key}. One that is missing is empty, and begins at height 0. */
     public static Bundle parse(byte[] stored, long lastHeight) {
         List<byte[]> frames = ChecksummedFrames.scan(stored).payloads();
         if (frames.isEmpty() || frames.getFirst().length != Long.BYTES) {
