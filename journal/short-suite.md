@@ -24,3 +24,6 @@ Each now gets 16, so two run at once, and the first starts while the other lanes
 
 The store's package was one job of 840 s on four cores, of which it used about one. Its long classes are now jobs of two cores. The store's two simulations keep four, since each used about two
 in its first 45 s. The fleets keep four too, because their tests have deadlines.
+
+A simulation of the queue gives 31 minutes, and 29.5 to 33 in nine of ten draws. It has the measured times of six jobs, and draws the others so that the old plan takes its 37.5 minutes.
+Many times in the list are estimates, and 40 s stands for unknown.
