@@ -32,6 +32,9 @@ final class ListWalk<T> {
     private @Nullable Cursor cursor;
     private int steps;
 
+    /** The first step ends with the page if the list hides nothing. Each later one is twice as long, up to the longest. */
+    private int limit;
+
     /** How many rows the steps so far show. */
     private long passed;
 
@@ -51,7 +54,7 @@ final class ListWalk<T> {
         if (++steps > MOST_STEPS) {
             throw new ReadLimitException(MOST_STEPS, "pages");
         }
-        int limit = cursor == null ? (int) Math.min(page.skip() + page.count(), LONGEST_STEP) : LONGEST_STEP;
+        limit = (int) Math.min(cursor == null ? page.skip() + page.count() : 2L * limit, LONGEST_STEP);
         Paging step = paging(heights, limit, cursor);
         // Only whole steps are the same for several pages.
         StepOutlines outlines = limit == LONGEST_STEP ? chain.outlines() : null;

@@ -83,6 +83,17 @@ class NumberedPageTest {
         assertThat(reads).hasValueLessThan(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"asc", "desc"})
+    void aSmallPageThatPassesHiddenItemsReadsLittle(String sort) throws IOException {
+        AtomicInteger reads = new AtomicInteger();
+        replica.gate.moveTo(mixed(7, 1, A7.parent())).duringRead = reads::incrementAndGet;
+
+        assertThat(rows(replica, LIST + "&action=txlist&offset=20&page=1&sort=" + sort))
+                .hasSize(20);
+        assertThat(reads).hasValueLessThan(200);
+    }
+
     @Test
     void rememberedStepsCountAgainstTheLimitOnReading() throws IOException {
         // A step ends after 256 of these rows, and the ninth passes 128 MiB.
