@@ -19,7 +19,7 @@ These ten explain the main design, and how it is checked.
 | 7 | [Hedging](hedging.md) | Why does the fleet have a gateway of its own? |
 | 8 | [Clocked links](clocked-links.md) | Why are packets the limit on small machines, and what rations them? |
 | 9 | [Checking the promises](checking-the-promises.md) | How is a run shown to have kept them? |
-| 10 | [Where the time goes](where-the-time-goes.md) | What happens on 400 real machines when a zone is lost? |
+| 10 | [The full size](the-full-size.md) | What happens on 500 real machines when a zone is lost? |
 
 The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 
@@ -222,6 +222,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [The first check of the new query path](check-of-the-new-path.md) | Testers found a loss and three kinds of wrong answer, of which one case is left. It lists what is unexplained, the tests that became weaker, and the missed targets. |
 | [Three zones and one cell](three-zones-and-a-cell.md) | Against a real bucket's habits, 45 replicas carried three of five losses of a zone within 300 ms. One cell carried 2,700 requests/s for each replica. |
 | [Three zones, a cut and the highest rate](three-zones-to-the-limit.md) | 45 replicas lost a zone three times at a p99 of about 210 ms, and carried the rate for each of 240. A cut showed a bug in benching. 180 replicas behind a thin front had 651 ms. |
+| [The full size](the-full-size.md) | 360 replicas lost a zone twice at 360,000 requests/s with no request failed, at a p99 of 365 and 218 ms. A return with empty disks failed some. |
 | [The check of borrowing, hubs, records and pipes](check-of-borrowing-and-hubs.md) | Testers found two new ways to lose data, which are gone, and an older one that is open. |
 | [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |

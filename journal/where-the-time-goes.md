@@ -226,3 +226,4 @@ Does the final design carry 180,000 and 360,000 requests/s on 400 replicas, thro
 So a surviving gateway now takes 7,000 requests/s, as those of the 45 did, and no client asks replicas directly. At the end the same hosts lose 60% of the replicas, and carry the fast ledger. No smaller fleet has four cells in a zone, or this load on the coordinator and the archive.
 
 That takes 542 machines, and only 500 were to be had. So the run has 360 replicas, each with a ninth more to do than one of 400, and 75 gateways.
+[The full size](the-full-size.md) has the answer, and the newest table.

@@ -1,0 +1,70 @@
+# The full size
+
+**Outcome:** 360 one-core replicas with a year of history lost the leader's zone twice at 360,000 requests/s, and no request failed. **The p99 in the 10 s of the loss was 365 ms and 218 ms,** against a target of 300.
+The zone's return with empty disks failed 224,542 requests, and the loss of 60% of the replicas 106,976.
+
+[The question](where-the-time-goes.md#the-question-of-the-full-size) was written first. 400 replicas with enough hosts in front need 542 machines, and 500 were to be had, so we kept the front and took 360 replicas.
+
+| Role | Hosts | Cores each |
+| --- | --- | --- |
+| Replicas, in four cells a zone | 360 | 1 |
+| Gateways | 75 | 4 |
+| Coordinator nodes; feeds | 5; 3 | 4 |
+| Clients, with 15 gateways each | 30 | 4 |
+| The archive, with a real bucket's habits | 25 | 4 |
+
+A tenth of the replicas and of the gateways shared their cores with busy loops. The build was `0c212293`. With the fast ledger, it took 493 core-hours.
+
+**The run is void by our own rule:** 23 clients' hosts and 18 of the archive's lost over 15% of their time, or were over 75% busy, in some period.
+None of 164.7 million answers was wrong or older, and P1, P2, P4 and P5 held. **P3 broke:** about 150 attempts waited over 2 s, and the slowest refusal took 3.0 s.
+
+## The waits
+
+| | Usual | Peak | **First loss** | Away | It returns | **Second loss** | Away | It returns empty | Usual | 60% are killed | After that |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 70 | 50 | **10** | 30 | 70 | **10** | 30 | 90 | 50 | 35 | 45 |
+| Thousands of requests/s | 180 | 360 | **360** | 360 | 360 | **360** | 360 | 360 | 180 | 180 | 180 |
+| Failed | 0 | 0 | **0** | 0 | 0 | **0** | 0 | 224,542 | 86 | 106,976 | 0 |
+| p50, ms | 17 | 21 | **34** | 29 | 21 | **23** | 21 | 26 | 19 | 36 | 22 |
+| p99 | 140 | 180 | **365** | 208 | 189 | **218** | 170 | 2,523 | 154 | infinite | 219 |
+| p99 in the worst 10 s | 148 | 206 | | 332 | 266 | | 174 | infinite | 163 | infinite | 274 |
+| p99 of queries of recent history | 54 | 70 | 114 | 83 | 98 | 97 | 70 | 110 | 52 | 198 | 109 |
+| Tip lag, p50 | 1,097 | 1,120 | 1,010 | 962 | 921 | 1,123 | 1,093 | 1,200 | 992 | 1,275 | 1,007 |
+
+A post took 1.0 s at the median. The 86 were sent in the last second before the kill.
+
+**One client made the first loss miss.** Its host lost 63% of its time in those 10 s, and its p99 was 2.4 s. The other 29 clients together had 248 ms, and 199 in the second loss. We chose to look at that after the run, so the figure that counts is 365.
+
+Half of the paused replicas held the newest block 11 s after their return, and all after 17 s. Half of the empty ones took 28 s, and all 50 s. Sealing kept up, with 40 unsealed blocks at the end, where [the 180](three-zones-to-the-limit.md) had 115.
+
+## Where the time went
+
+| | Usual | Peak | First loss | Second loss |
+| --- | --- | --- | --- | --- |
+| A surviving replica's host, busy: median; 90% | 51; 71% | 64; 81% | 74; 90% | 69; 85% |
+| Java, and the kernel for it | 25% | 33% | 39% | 36% |
+| The tunnel, interrupts and busy loops | 26% | 29% | 29% | 28% |
+| Stolen | 5% | 8% | 8% | 8% |
+| Its packets a second | 2,140 | 2,370 | 2,080 | 2,070 |
+| A surviving gateway's host, busy: median | 50% | 59% | 65% | 61% |
+| Its packets a second | 14,000 | 21,000 | 28,500 | 27,500 |
+| Its reads of the archive a second | 680 | 1,310 | 2,100 | 1,980 |
+| Its requests wait, in seconds a second: for the tip's proof | 29 | 63 | 160 | 99 |
+| For replicas | 12 | 50 | 115 | 93 |
+| For the archive | 24 | 51 | 95 | 79 |
+| The mean wait for a proof, ms | 12 | 13 | 23 | 14 |
+
+1. **The front was the 180's trouble.** With 7,200 requests/s for each surviving gateway in place of 10,100, twice as many replicas had a third to a half of the wait. Their hosts were also quieter, so the two causes are not told apart.
+2. **The tip's proof is most of the median,** at 12 ms where a round trip takes 2. In the first loss it needed a coordinator node whose host lost 47% of its time.
+3. **The archive makes the p99.** Its own p99 is 100 ms, and an old transaction takes two reads. The fleet read it 97,000 times a second at the peak.
+
+The goals of 25 ms with no fault and 50 ms while a zone is away are missed, even for recent history. No bare server ran beside the fleet. So is the tip lag of 0.7 s.
+The aim of 240 replicas and 360 cores in all was not tried. 240 survivors carried the peak, but behind 200 cores of gateways.
+
+## The fast ledger
+
+The same hosts then carried a new ledger with 0.8 MB every 250 ms, at 180,000 requests/s for a minute, with the same busy loops. There were no faults or bursts, and the archive had no added delay. None of 18 million answers was wrong, and no request failed.
+
+| Wait: p50; p99; p99 in the worst 10 s | Tip lag: p50; p99 | A post, p50 |
+| --- | --- | --- |
+| 14; 50; 56 ms | 197; 435 ms | 62 ms |
