@@ -33,7 +33,7 @@ None of 164.7 million answers was wrong or older, and P1, P2, P4 and P5 held. **
 
 A post took 1.0 s at the median. The 86 were sent in the last second before the kill.
 
-**One client made the first loss miss.** Its host lost 63% of its time in those 10 s, and its p99 was 2.4 s. The other 29 clients together had 248 ms, and 199 in the second loss. We chose to look at that after the run, so the figure that counts is 365.
+**One client made the first loss miss.** Its host lost 63% of its time in those 10 s, and its p99 reached 2.4 s. The other 29 clients together had 248 ms, and 199 in the second loss. We chose to look at that after the run, so the figure that counts is 365.
 
 Half of the paused replicas held the newest block 11 s after their return, and all after 17 s. Half of the empty ones took 28 s, and all 50 s. Sealing kept up, with 40 unsealed blocks at the end, where [the 180](three-zones-to-the-limit.md) had 115.
 
@@ -56,7 +56,7 @@ Half of the paused replicas held the newest block 11 s after their return, and a
 
 1. **The front was the 180's trouble.** With 7,200 requests/s for each surviving gateway in place of 10,100, twice as many replicas had a third to a half of the wait. Their hosts were also quieter, so the two causes are not told apart.
 2. **The tip's proof is most of the median,** at 12 ms where a round trip takes 2. In the first loss it needed a coordinator node whose host lost 47% of its time.
-3. **The archive makes the p99.** Its own p99 is 100 ms, and an old transaction takes two reads. The fleet read it 97,000 times a second at the peak.
+3. **The archive makes the p99.** Its own p99 is 100 ms, and an old transaction takes two reads. The fleet read it 98,000 times a second at the peak.
 
 The goals of 25 ms with no fault and 50 ms while a zone is away are missed, even for recent history. No bare server ran beside the fleet. So is the tip lag of 0.7 s.
 The aim of 240 replicas and 360 cores in all was not tried. 240 survivors carried the peak, but behind 200 cores of gateways.
