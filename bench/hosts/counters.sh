@@ -29,7 +29,8 @@ read_counters() {
       for (i = 6; i <= NF; i++) if ($i ~ /^segs_(in|out):/) segments += substr($i, index($i, ":") + 1)
       printf "segments %s\t%s %s\t%.0f\n", ours($4) != "" ? "on " ours($4) : "to " ours($5), $4, $5, segments
     }'
-  metrics | awk '$1 ~ /^tipfleet.*_(total|sum|count)($|\{)/ { value = $NF; sub(/ [^ ]*$/, ""); printf "%s\t\t%s\n", $0, value }' || true
+  metrics | awk -v role="$role" 'role == "store" || $1 ~ /^tipfleet.*_(total|sum|count)($|\{)/ {
+    value = $NF; sub(/:? [^ ]*$/, ""); printf "%s\t\t%s\n", $0, value }' || true
 }
 
 save_counters() {
