@@ -68,3 +68,9 @@ The same hosts then carried a new ledger with 0.8 MB every 250 ms, at 180,000 re
 | Wait: p50; p99; p99 in the worst 10 s | Tip lag: p50; p99 | A post, p50 |
 | --- | --- | --- |
 | 14; 50; 56 ms | 197; 435 ms | 62 ms |
+
+## The question of the second run
+
+The counters gave each failure a cause. In the loss of 60%, a few throttled folders shrank a window that all reads of the archive shared. In the empty return, the rig's archive computed a base that it had not prepared, on all of its hosts at once.
+Both causes are inferred, and mended. Do the same faults now fail nothing? The empty returns of 45 and 180 replicas failed no request, so only this size can tell. The archive's hosts now count by period, which can confirm the causes or refute them.
+It also gives two more losses of a zone, on the code of the release.
