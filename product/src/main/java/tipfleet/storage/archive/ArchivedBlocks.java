@@ -2,6 +2,7 @@ package tipfleet.storage.archive;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -164,7 +165,12 @@ public final class ArchivedBlocks {
         // In this order, damage at any moment fails either the digest here or the checksum at the store.
         Checksum checksum = Checksum.of(file);
         BlockFile.verify(file, block);
-        archive.put(key(block), file, checksum, deadline.left());
+        try {
+            archive.put(key(block), file, checksum, deadline.left());
+        } catch (ArchiveAwayException e) {
+            // Another thread may have evicted the file since, which a store reports as its own failure.
+            throw Files.notExists(file) ? new NoSuchFileException(file.toString()) : e;
+        }
     }
 
     public boolean has(BlockInfo block, Duration timeout) throws ArchiveAwayException {

@@ -102,7 +102,7 @@ final class WindowRoom {
         return blocks.filter(Set.copyOf(keeper.window().unsettledBlocks())::contains);
     }
 
-    /** Returns false if no block has a file. Throws if the archive is away. */
+    /** Returns false if no block has a file. Throws if the archive is away. Another thread may offload the same block first. */
     boolean offloadOne() throws IOException {
         BlockInfo block = leastUsefulFirst()
                 .filter(each -> files.hasFile(each.hash()))
@@ -115,10 +115,11 @@ final class WindowRoom {
             uploader.archive(block);
             settler.offload(block);
         } catch (DamagedFileException | NoSuchFileException e) {
-            if (!files.isDamaged(block.hash())) {
+            if (files.isDamaged(block.hash())) {
+                keeper.deleteDamaged(block);
+            } else if (!files.isOffloaded(block.hash())) {
                 throw e;
             }
-            keeper.deleteDamaged(block);
         }
         return true;
     }
