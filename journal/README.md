@@ -224,6 +224,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [Three zones, a cut and the highest rate](three-zones-to-the-limit.md) | 45 replicas lost a zone three times at a p99 of about 210 ms, and carried the rate for each of 240. A cut showed a bug in benching. 180 replicas behind a thin front had 651 ms. |
 | [The full size](the-full-size.md) | 360 replicas lost a zone twice at 360,000 requests/s with no request failed, at a p99 of 365 and 218 ms. A return with empty disks failed some. |
 | [The check of borrowing, hubs, records and pipes](check-of-borrowing-and-hubs.md) | Testers found two new ways to lose data, which are gone, and an older one that is open. |
+| [Sealing after faults](sealing-after-faults.md) | Stand-ins no longer wait a whole cut for a zone that has borrowed its blocks, and racing evictions no longer undo a cut. Sealing still waits for the parts that a put-back has lost. |
 | [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |

@@ -16,7 +16,7 @@ The encoder gave the same bytes as before for about 3,770 blocks.
 ## Left open
 
 - **A put-back on full disks.** Sealing waits for the catalog, which waits for lost parts to be cut again, and that cut finds no room beside the unsealed blocks. With disks of 20 MB, `eae0a110` and `1cbaef3f` both had no catalog after four minutes.
-  The cut could read its blocks from the archive without keeping them.
+  The lack of room was [a race, since mended](sealing-after-faults.md#a-put-back-on-full-disks). The wait for the cuts remains.
 - If `publish` is killed within about a second of a return, the dead head is served in silence until the ledger's next block. Release 0.8.0 followed at once, and so also followed replays. It now [reports when the pipe runs dry](replays-and-returns.md#a-publisher-that-stops).
 - A chaos script of wiped zones and a put-back broke P3, P4 and SERVICE on both builds, at a load of 140. It has not run on a quiet machine.
 - `overload-k33` fails, and was not compared with the build before. `k4` and `k36` passed only at 0.6 of their scale.

@@ -89,7 +89,7 @@ This compares a zone's absence here with the step of the 45 at which a gateway h
 1. **The hosts were worse.** A replica that was 67% busy at the peak among 45 was 86% busy here, and ten of those points were stolen. So each fork benched replicas and refused calls, which made the worst seconds.
    We cannot tell whether our own machines were each other's noisy neighbours.
 2. **The front was too thin.** Beside the two slowed gateways, three or four lost 25 to 45% of their time, and the sound ones took up to 12,000 requests/s. With part of a zone away, the clients of one half of the gateways had a p99 of 330 ms, and those of the other half 535.
-3. **Sealing fell behind,** so disks gave up runs, and gateways needed over twice as many blocks from the archive. Two faults of the overlapped sealing were then mended, but [the likelier cause](borrowed-blocks.md) is that emptied replicas keep their turns and cut nothing, and their stand-ins wait long. That is not mended. The 45 had no emptied zone.
+3. **Sealing fell behind,** so disks gave up runs, and gateways needed over twice as many blocks from the archive. Two faults of the overlapped sealing were then mended, but [the likelier cause](borrowed-blocks.md) is that emptied replicas keep their turns and cut nothing, and their stand-ins wait long. That wait has [since been shortened](sealing-after-faults.md). The 45 had no emptied zone.
 4. **The direct client** made each replica poll, for about 170 more packets a second. Coordinator nodes of two cores were 60 to 70% busy, and a proof took 15 to 22 ms even with all five up.
 
 The load client and the build also differ from the first run's, so a regression in either is not excluded.
