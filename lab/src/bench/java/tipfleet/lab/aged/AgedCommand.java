@@ -140,7 +140,7 @@ final class AgedCommand implements Callable<Integer> {
     @Option(
             names = "--prepare",
             description =
-                    "Lay out the base of histories before serving, and not at each part's first read. A year of 25MB blocks takes a minute of a core.")
+                    "Lay out the bases of histories and headers before serving, and not at each part's first read. A year of 25MB blocks takes two minutes of a core.")
     private boolean prepare;
 
     @Option(

@@ -79,8 +79,10 @@ final class ComputedHistory {
         runOfFolder.putAll(byFolder);
     }
 
+    /** Gateways read old headers here only when owners fail. A part of those takes 0.1 s, so the first few hundred reads would stall all others. */
     void prepare() {
-        catalog.runs(Indexes.HISTORY.base())
+        Stream.of(Indexes.HISTORY, Indexes.BLOCKS)
+                .flatMap(index -> catalog.runs(index.base()).stream())
                 .forEach(base -> base.run().parts().parallel().forEach(part -> files.put(part, layOut(part))));
     }
 

@@ -84,6 +84,19 @@ class ComputedHistoryTest {
     }
 
     @Test
+    void aPreparedServerLaysOutNothingWhenGatewaysFirstReadHistoriesAndHeaders() {
+        history.prepare();
+
+        for (var index : List.of(Indexes.HISTORY, Indexes.BLOCKS)) {
+            assertThat(history.catalog.runs(index.base()).stream()
+                            .flatMap(base -> base.run().parts())
+                            .map(ArchivedRuns::key))
+                    .isNotEmpty()
+                    .allMatch(key -> history.fileAtHand(key).isPresent());
+        }
+    }
+
+    @Test
     void aScrubFindsEveryBlockAndItsParitySound() throws IOException {
         var written = new FolderStore(folder.resolve("written"));
         try (var archive = new ComputedArchive(history, written)) {
