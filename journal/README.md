@@ -91,6 +91,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [Parity in the archive](archive-parity.md) | One XOR object for each segment, and a spare for what has none, make any one object dispensable for 3% more room. |
 | [Stores that are versioned, distant or busy](real-stores.md) | No routine listing may run out of live keys. Small blocks are read back side by side, and a refusal is not damage. |
 | [One client of the bucket](bucket-client.md) | One window for each process falls when the store throttles. Calls are served or refused whole, and retries and hedges share a budget. |
+| [Throttled runs](throttled-runs.md) | A few hot folders held down the window for all reads when most replicas died. Runs get a schedule of their own, but only while they are throttled. |
 | [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. Its choice of owners in a large fleet is **replaced** by [cells](churn.md). |
 | [One class for an index](index-seam.md) | An index says what it takes from a block, and picks its rules from short lists. The window's entries are made on first use, and runs are read backward for rising order. |
 | [The second catalog](catalog-2.md) | An index covers the heights of its runs, and unknown ones are carried along. It has the design for imports, retired runs and rewinds. |

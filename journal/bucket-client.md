@@ -24,7 +24,7 @@ A limit on reads at once was needed anyway, for an archive that is slow. Lowerin
 | --- | --- |
 | A token bucket that is cut to the present rate at each refusal | Not built. Amazon refuses stray requests too, and each would cap a gateway just before its load triples |
 | Refusing locally once requests are twice the answers | Not built. The store still throttles half, and so half of sealing's requests |
-| A window for each prefix | Not built. The busy prefixes have equal loads, so they throttle together. One hot prefix does slow all reads of a process |
+| A window for each prefix | Not built. The busy prefixes have equal loads, so they throttle together. The newest runs are the exception, and [go apart](throttled-runs.md) |
 | **One place less for each refusal, and 1/50 more for each answer** | **Chosen.** It holds at 2 to 10% throttled, and 1% of stray refusals leave it open |
 
 A throttled read keeps its place during its pause, even if it has failed. Otherwise a store that refuses at once is asked as often as before, whatever the window.

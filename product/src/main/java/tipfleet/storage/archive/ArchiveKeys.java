@@ -91,6 +91,11 @@ public final class ArchiveKeys {
         return key.endsWith(SPARE) ? key.substring(0, key.length() - SPARE.length()) : key;
     }
 
+    /** Such a run has all its parts in one folder, where a large base and the blocks are spread over many. */
+    static boolean isOfRunButNoBase(String key) {
+        return key.startsWith(RUNS) && !key.contains("_BASE-");
+    }
+
     /** Every read checks its key, and a regular expression took a tenth of a read's time. */
     static boolean isKey(String text) {
         int parts = 1;

@@ -49,14 +49,14 @@ final class S3Store implements ObjectStore {
     private final String name;
     private final String root;
     private final S3Requests requests;
-    private final ScheduledReads reads;
+    private final BucketReads reads;
 
     /** The root is empty, or a prefix that ends in a slash. */
     S3Store(String name, String root, S3Requests requests) {
         this.name = name;
         this.root = root;
         this.requests = requests;
-        reads = new ScheduledReads(name, true, this::attempt);
+        reads = new BucketReads(name, System::nanoTime, this::attempt);
     }
 
     @Override
