@@ -106,6 +106,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair let 40 replicas lose 60% with no failed request, given seven copies. With two, some still fail. |
 | [Disk room](disk-room.md) | One order of files and eviction on demand replaced five accounts of room. A simulation of the real importer and store stalled in 18 of 24 seeds before, and in none after. |
 | [A computed archive](computed-archive.md) | Keys are solved for their points, so any page of five years of history is arithmetic, and a real fleet starts from it. |
+| [Cold headers](cold-headers.md) | Requests failed when a zone returned empty, most likely because every test archive server computed its parts of old headers at once. It now prepares them. |
 | [Folds at full size](full-size-folds.md) | They keep up on 240 replicas, whose disks now hold two copies of the unfolded runs. Peers are no longer asked for bases that they lack. |
 | [Sharing disks by their size](sharing-by-size.md) | Large disks become history hosts with no option, balances are shared with no new format, and replicas merge in shifts. |
 | [When history outgrows the disks](outgrown-disks.md) | Queries filled the archive and stopped the tip. Limiting searches was not enough, and limiting reads was. Scaled down, at 5.6 times the disks, answers stay right and the tip moves, but 6% of requests fail and merges fall behind. |
