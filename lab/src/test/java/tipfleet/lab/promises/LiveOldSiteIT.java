@@ -84,6 +84,7 @@ class LiveOldSiteIT {
         String alarms = healUntilItLearnsOfTheRestore();
 
         assertThat(alarms).contains(late.height() + ":" + late.hash(), "--from 2 " + late.hash(), "tipfleet publish");
+        assertThat(alarms).contains("only if that block is still on the ledger's chain", "from a lower height");
         Launcher.Result export = Launcher.run("export", "--dir", old.data("replica-0"), "--from", 2, late.hash());
         assertThat(export.out().lines()).as(export.err()).hasSize(LATE_TIPS);
         Launcher.Result publish =

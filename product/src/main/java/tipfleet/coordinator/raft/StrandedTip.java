@@ -9,7 +9,7 @@ import tipfleet.protocol.poll.TipId;
  * @param fleets the restored fleet's tip
  */
 record StrandedTip(TipId served, TipId fleets) {
-    /** The export begins just above the fleet's tip, so that posting it cannot take the fleet to a branch that it has left. */
+    /** Only the ledger can tell which side's branch is dead, and the fleet follows any branch that is new to it. */
     String describe() {
         String kept = ("Their last tip, %d:%s, was not part of the restore. Keep their replicas' folders, from which"
                         + " `tipfleet export` prints it and its ancestors")
@@ -17,7 +17,8 @@ record StrandedTip(TipId served, TipId fleets) {
         return served.height() <= fleets.height()
                 ? kept
                 : kept
-                        + ". To post them, run `tipfleet export --dir FOLDER --from %d %s > FILE`, and `tipfleet publish FILE` to the restored fleet"
+                        + (". Post them only if that block is still on the ledger's chain: run `tipfleet export --dir FOLDER --from %d %s > FILE`,"
+                                        + " and `tipfleet publish FILE` to the restored fleet. If that gets unknown_parent, export from a lower height")
                                 .formatted(fleets.height() + 1, served.hash());
     }
 }
