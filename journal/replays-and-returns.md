@@ -81,3 +81,26 @@ In each case two ledgers give `publish` the same bytes, and leave the fleet in t
 | The last line is B's parent, even with `"head": true` | Has gone back to it | Is on B. The line is the one from before B, and its replay pauses or is cut |
 
 So whatever `publish` does is wrong for one of the two, or refuses both. A refusal would end the documented uses of the first two inputs, and would let any repeated file or slow restart stop a quiet ledger's queries. These stay limits.
+
+## Trials on real fleets
+
+Each case ran once, on one coordinator node and one replica, on a machine with a load of over 200. A had been served, and B had replaced it. The ledger then stayed quiet for 34 s.
+
+| Input | Right answer | 0.8.0 | Before the report at 20 ms | With it |
+| --- | --- | --- | --- | --- |
+| A whole replay, with one pause of 100 ms after A | B | B | B | `ledger_lost` |
+| A second publisher, 2 s behind, with `head` members and 100 ms between lines | B | B | B | `ledger_lost` |
+| `export` of A, piped into `publish` | B | B | B | `ledger_lost` |
+| A whole replay of 1 MB blocks that arrive in pieces | B | B | `ledger_lost` | `ledger_lost` |
+| The same through `zcat` | B | not run | not run | B |
+| A return to A; `publish` is killed 300 ms after the receipt | `ledger_lost` | not run | B | `ledger_lost` |
+| A return to A; the feed restarts, and the pipe stays open | `ledger_lost` | not run | not run | `ledger_lost` |
+| A new pipe ends on A while the feed restarts | `ledger_lost` | not run | B | B |
+
+The ledger's next block was served in every case. In the first four, `publish` ended with 0 and gave no warning.
+The last was a bug: the report asked the feed once, and its failure was dropped. The end of a pipe now waits for a feed, or fails.
+
+An old site's advice after `restore --force` worked for 25 tips on one branch. It failed in two other cases, which its words now cover:
+
+- The ledger had replaced the restored tip. The commands got `unknown_parent`, and an export from a lower height worked.
+- The restored fleet followed a newer fork after the alarm was read. The commands took it to the old site's dead branch, with no alarm.

@@ -523,7 +523,11 @@ public final class StreamPublisher implements AutoCloseable {
     public void endInput() throws IOException, InterruptedException {
         if (!mayPause || !position().mayBeCutReplay()) {
             finishBranch();
-            reportRest();
+            if (position().restsOnRival()) {
+                // A report asks each feed once, and no round follows this one. So wait for a feed first, or fail.
+                var _ = client.ledger();
+                forks.reportNow(position());
+            }
         } else if (position().seenIn(client.ledger()).mayBeCutReplay()) {
             forks.reportNow(position());
             BlockHeader last = position().last();
