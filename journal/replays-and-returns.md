@@ -97,8 +97,10 @@ Each case ran once, on one coordinator node and one replica, on a machine with a
 | A return to A; the feed restarts, and the pipe stays open | `ledger_lost` | not run | not run | `ledger_lost` |
 | A new pipe ends on A while the feed restarts | `ledger_lost` | not run | B | B |
 
-The ledger's next block was served in every case. In the first four, `publish` ended with 0 and gave no warning.
-The last was a bug: the report asked the feed once, and its failure was dropped. The end of a pipe now waits for a feed, or fails.
+The ledger's next block was served in every case. In the first four, `publish` ended with 0 and gave no warning. The refusals stay, since a right answer comes first, and it now warns.
+A pipe that takes back only its own report when it reaches the head was model-checked, and fails with one publisher: the ledger leaves the head, and a replay then stops on the head. It is now a planted bug.
+
+The last row was a bug: the report asked the feed once, and its failure was dropped. The end of a pipe now waits for a feed, or fails.
 
 An old site's advice after `restore --force` worked for 25 tips on one branch. It failed in two other cases, which its words now cover:
 

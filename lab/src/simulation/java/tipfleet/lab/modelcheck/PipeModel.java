@@ -49,6 +49,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         A_MOVED_HEAD_ENDS_THE_REPORTS,
         A_RETURN_IS_FOLLOWED_AT_ONCE,
         THE_HEAD_WITHDRAWS_A_REPORT,
+        THE_HEAD_WITHDRAWS_THE_PIPES_OWN_REPORT,
         A_PAUSE_ENDS_A_STAGED_BRANCH,
         A_PAUSE_ENDS_ANY_BRANCH,
         AN_OLD_FILE_RETURNS,
@@ -101,6 +102,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
 
         boolean holdsReplay;
         boolean isIgnored;
+        boolean ownsReport;
 
         /** The line that it read last. */
         int line = -1;
@@ -116,6 +118,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
             copy.held = held;
             copy.holdsReplay = holdsReplay;
             copy.isIgnored = isIgnored;
+            copy.ownsReport = ownsReport;
             copy.line = line;
             copy.passed = EnumSet.copyOf(passed);
             return copy;
@@ -127,7 +130,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
                     : StateExplorer.mix(
                             next,
                             line,
-                            bits(hasJumped, held != null, held != null && holdsReplay, isIgnored),
+                            bits(hasJumped, held != null, held != null && holdsReplay, isIgnored, ownsReport),
                             mask(passed.stream()),
                             held == null ? 0 : mask(held.staged().stream().map(PipeModel::blockOf)),
                             position == null
@@ -317,7 +320,7 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         pipe.position = pipe.position.judged(Receipt.Status.ACCEPTED);
         if (Boolean.TRUE.equals(saysHead)
                 && (chain().isHead(block.hash())
-                        ? has(Flaw.THE_HEAD_WITHDRAWS_A_REPORT)
+                        ? has(Flaw.THE_HEAD_WITHDRAWS_A_REPORT) || pipe.ownsReport
                         : has(Flaw.A_RETURN_IS_FOLLOWED_AT_ONCE) && pipe.position.returnsAtEnd())) {
             pipe.holdsReplay = true;
             postReturn(pipe);
@@ -443,6 +446,8 @@ final class PipeModel implements StateExplorer.State<PipeModel> {
         }
         BlockInfo first = info(blockOf(report.hash()));
         if (ForkOffers.isRivalOfHead(first, report.head(), chain())) {
+            pipe.ownsReport |= has(Flaw.THE_HEAD_WITHDRAWS_THE_PIPES_OWN_REPORT)
+                    && fleet.word().offeredFork() == null;
             apply(new Command.OfferFork(ForkOffer.of(first, chain())
                     .reaching(info(blockOf(report.newest().hash())))));
         }

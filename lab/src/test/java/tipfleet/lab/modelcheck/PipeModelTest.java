@@ -22,6 +22,7 @@ class PipeModelTest {
         "A_MOVED_HEAD_ENDS_THE_REPORTS, 2, a dead branch is served in silence",
         "A_RETURN_IS_FOLLOWED_AT_ONCE, 1, a replay moves the head back",
         "THE_HEAD_WITHDRAWS_A_REPORT, 1, a dead branch is served again",
+        "THE_HEAD_WITHDRAWS_THE_PIPES_OWN_REPORT, 1, a dead branch is served again",
         "A_PAUSE_ENDS_A_STAGED_BRANCH, 1, a replay moves the head back",
         "A_PAUSE_ENDS_ANY_BRANCH, 1, a fork is split",
         "AN_OLD_FILE_RETURNS, 1, a replay moves the head back",

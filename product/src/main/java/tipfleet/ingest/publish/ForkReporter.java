@@ -2,6 +2,7 @@ package tipfleet.ingest.publish;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ final class ForkReporter {
     private static final int ROUNDS_TO_CATCH_UP = 20;
 
     private final FeedClient client;
+    private final AtomicReference<@Nullable ForkReport> warnedOf = new AtomicReference<>();
 
     // These belong to the rounds' thread.
     private @Nullable StreamPosition given;
@@ -32,7 +34,7 @@ final class ForkReporter {
             LedgerView view = client.ledger();
             ForkReport report = position.seenIn(view).report(view);
             if (report != null && !position.isOvertaken(view)) {
-                client.reportFork(report);
+                send(report, position);
             }
         } catch (IOException e) {
             LOG.debug("cannot tell the fleet that a fork is on its way: {}", e.getMessage());
@@ -58,11 +60,28 @@ final class ForkReporter {
             rounds = report != null && report.isOfForkIn(standing) ? rounds + 1 : 0;
             standing = report;
             if (report != null && rounds >= (watched.isOvertaken(view) ? ROUNDS_TO_CATCH_UP : 1)) {
-                client.reportFork(report);
+                send(report, watched);
             }
         } catch (IOException e) {
             LOG.debug("cannot tell the fleet that a fork is on its way: {}", e.getMessage());
         }
         return INTERVAL;
+    }
+
+    /** Only the operator can know that a pipe was a replay, so each known rival gets one warning. */
+    private void send(ForkReport report, StreamPosition position) throws IOException, InterruptedException {
+        client.reportFork(report);
+        if (position.rests()
+                && position.kind() != StreamPosition.Kind.NEW
+                && !report.isOfForkIn(warnedOf.getAndSet(report))) {
+            LOG.warn(
+                    "The pipe stopped on block {}:{}, off the head's branch, so the fleet was told that the ledger may be there."
+                            + " If the head stays for 30 s, queries are refused until the next block. If this is only a replay, let it"
+                            + " finish, and post {\"head\": \"{}\", \"lost\": false, \"turn\": TURN} to a feed's /v1/ledger/head,"
+                            + " with the turn from /v1/ledger",
+                    position.last().height(),
+                    position.last().hash(),
+                    report.head());
+        }
     }
 }
