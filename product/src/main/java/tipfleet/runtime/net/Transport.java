@@ -34,6 +34,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -282,8 +283,8 @@ public final class Transport {
     public static void breakConnection(Channel connection) {
         try {
             ((Socket) ((UnixChannel) connection).fd()).shutdown();
-        } catch (IOException _) {
-            // It has ended already.
+        } catch (IOException | NotYetConnectedException _) {
+            // It has ended already. The second is Netty's ENOTCONN, as after a reset that the loop has not seen yet.
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
@@ -53,7 +54,7 @@ public final class Standby implements AutoCloseable {
         portListener.pipeline().addFirst(new Intake(false));
         watches = portLoops.stream().map(LoopWatch::new).toList();
         listener = Transport.secondListener(portListener, loop, new Intake(true));
-        timer = loop.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        timer = loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::look), 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Whether a loop has been stuck for seconds, and still is. Any thread may ask. */

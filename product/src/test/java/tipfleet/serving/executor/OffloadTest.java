@@ -8,11 +8,13 @@ import static tipfleet.serving.http.TestServer.eventually;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -191,6 +193,68 @@ class OffloadTest {
             assertThat(standby.isHung()).isFalse();
         } finally {
             Transport.stop(spare);
+        }
+    }
+
+    @Test
+    void clientThatResetsItsConnectionToAStuckLoopDoesNotKeepThePortRefusing() throws IOException {
+        EventLoopGroup spare = Transport.eventLoops("spare", 1);
+        try (Standby standby = replica.server.standby(spare.next())) {
+            reset(stickTheLoop());
+            eventually().until(standby::isHung);
+
+            freeReads();
+
+            eventually()
+                    .ignoreExceptions()
+                    .until(() -> replica.connect().get("/health/ready").status() == 200);
+        } finally {
+            Transport.stop(spare);
+        }
+    }
+
+    @Test
+    void standbyEndsAllOfItsConnectionsEvenIfSomeHaveJustBeenReset() throws IOException {
+        EventLoopGroup spare = Transport.eventLoops("spare", 1);
+        try (var _ = replica.server.standby(spare.next())) {
+            assertThat(stickTheLoop().closedByServer()).isTrue();
+            List<Wire> kept = new ArrayList<>();
+            List<Wire> leaving = new ArrayList<>();
+            for (int i = 0; i < 40; i++) {
+                Wire wire = replica.connect();
+                assertThat(wire.get("/health/ready").status()).isEqualTo(503);
+                (i % 2 == 0 ? kept : leaving).add(wire);
+            }
+
+            // As on a starved machine, the resets and the next look come with no poll of the sockets between them.
+            var _ = spare.submit(() -> {
+                var _ = spare.schedule(() -> leaving.forEach(OffloadTest::reset), 0, TimeUnit.SECONDS);
+                freeReads();
+                Thread.sleep(500);
+                return null;
+            });
+
+            for (Wire wire : kept) {
+                assertThat(wire.closedByServer()).isTrue();
+            }
+        } finally {
+            Transport.stop(spare);
+        }
+    }
+
+    /** Returns the connection whose query holds the loop until the reads are freed. */
+    private Wire stickTheLoop() throws IOException {
+        replica.snapshot.duringRead = disk::acquireUninterruptibly;
+        Wire wire = replica.connect().send(BLOCK);
+        eventually().until(disk::hasQueuedThreads);
+        return wire;
+    }
+
+    private static void reset(Wire wire) {
+        try (wire) {
+            wire.socket.setSoLinger(true, 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
