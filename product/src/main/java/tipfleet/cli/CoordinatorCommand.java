@@ -29,7 +29,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                     + " that replaces another, or has lost its disk, starts from an empty folder instead.")
     private boolean create;
 
-    @Option(names = "--fork-window", paramLabel = "BLOCKS", description = "The deepest fork that is accepted.")
+    @Option(names = "--fork-window", paramLabel = "BLOCKS", description = "The deepest fork that needs no rewind.")
     private int forkWindow = Policy.DEFAULT.forkWindow();
 
     @Option(

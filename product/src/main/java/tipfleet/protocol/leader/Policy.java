@@ -5,7 +5,7 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 /**
  * The leader's settings. Nodes may differ in them.
  *
- * @param forkWindow the deepest fork that is accepted, counted from the highest tip so far
+ * @param forkWindow the deepest fork that needs no rewind, counted from the highest tip so far
  * @param maxAhead how far above the tip a block may be registered
  * @param shortGraceNanos the tip waits for the last few from half to twice this long, after all the others hold a block
  * @param shortShare the share of the fleet (at least one replica) that counts as "the last few"
