@@ -88,23 +88,24 @@ public final class Training {
                 var bucket =
                         new S3Server(objects, () -> "", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
                 var fleet = LocalFleet.start(shape.withArchive(bucket.location(directory)));
-                var api = new ApiClient(fleet.credentials());
-                var _ = Publisher.start(
-                        LEDGER,
-                        new FeedDestination(api, fleet.feedUrls()),
-                        Publisher.ENDLESS,
-                        new PublishLog(_ -> {}, null))) {
+                var api = new ApiClient(fleet.credentials())) {
             LocalNode watched = fleet.nodes(role).getFirst();
-            watched.stop();
-            watched.start(process -> {
-                List<String> command = process.command();
-                command.subList(0, command.indexOf(role.toString()) + 1).clear();
-                command.addAll(0, launch);
-            });
-            watched.awaitListening();
-            var urls = List.of(fleet.nodes(Role.GATEWAY).getFirst().url(), watched.url());
-            try (var ledger = FollowedLedger.of(urls, TRAFFIC.warmUp().plus(TRAFFIC.duration()))) {
-                new Meter().measure(ledger, urls, TRAFFIC, _ -> {});
+            try (var _ = Publisher.start(
+                    LEDGER,
+                    new FeedDestination(api, fleet.feedUrls()),
+                    Publisher.ENDLESS,
+                    new PublishLog(_ -> {}, null))) {
+                watched.stop();
+                watched.start(process -> {
+                    List<String> command = process.command();
+                    command.subList(0, command.indexOf(role.toString()) + 1).clear();
+                    command.addAll(0, launch);
+                });
+                watched.awaitListening();
+                var urls = List.of(fleet.nodes(Role.GATEWAY).getFirst().url(), watched.url());
+                try (var ledger = FollowedLedger.of(urls, TRAFFIC.warmUp().plus(TRAFFIC.duration()))) {
+                    new Meter().measure(ledger, urls, TRAFFIC, _ -> {});
+                }
             }
             // The recording is written as the process exits. On one core the other nodes would leave it too little
             // time.
