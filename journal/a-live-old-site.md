@@ -34,4 +34,5 @@ Posting the blocks by itself was rejected: the old site knows neither the new fe
 - Clients of the old site see tips that the restored fleet lacks until they are posted to it. `LiveOldSiteIT` has that as an expected failure.
 - An old site that never reaches the archive again, as after its keys are rotated, raises only `archive_away`. Its folders are then the only copies.
 - The restored fleet raises no alarm, and its log does not name those blocks, so `backup` is not known to copy them.
-- If the old site forked below the restored tip, the suggested export begins too high, and its first block does not attach.
+- If the ledger forked below the restored tip, the suggested export begins too high, and its first block does not attach.
+- If the restored fleet takes a newer fork after the alarm is read, the commands [take it to the old site's dead branch](replays-and-returns.md#trials-on-real-fleets). The alarm warns of both cases.

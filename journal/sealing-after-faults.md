@@ -29,7 +29,7 @@ Turns at unsharded parts go by the replicas' ids. If a zone's ids are consecutiv
 
 ## A put-back on full disks
 
-[A tester](check-of-borrowing-and-hubs.md#left-open) saw lost parts find no room to be cut again. The idea was to cut without keeping the blocks, but the cut keeps none.
+[An earlier check](check-of-borrowing-and-hubs.md#left-open) saw lost parts find no room to be cut again. The idea was to cut without keeping the blocks, but the cut keeps none.
 In six simulated put-backs on full disks, sealing always went on. Real processes showed it:
 
     tipfleet chaos --dir run --script FILE --replicas 9 --zones 3 --gateways 1 --rate 50 --tokens --block-size 100KB --duration 15m
