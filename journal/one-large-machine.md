@@ -69,3 +69,8 @@ The parallel collector had eight threads, huge pages, `-XX:MetaspaceSize=128m`, 
 
 `up` took 53 s to its first answer on two busy cores, which is 105 s of processor time in eleven JVMs. With three replicas and only the quick compiler it took 28 and 29 s.
 The target of 15 s was set where the old start took 30, and was not measured there. Loading classes is now the largest part, at 2 to 3 s for each JVM.
+
+## The question of a year on large machines
+
+Do twelve replicas of eight cores carry 180,000 requests/s over a year of history, also when a zone of four is lost, and how many of their cores does it take? The manual has no fleet of large machines that is known to suffice.
+One machine cannot hold them beside the clients and the archive. Twelve are the fewest whose disks here give each zone one copy of the runs.
