@@ -13,7 +13,7 @@ The zone's return with empty disks failed 224,542 requests, and the loss of 60% 
 | Clients, with 15 gateways each | 30 | 4 |
 | The archive, with a real bucket's habits | 25 | 4 |
 
-A tenth of the replicas and of the gateways shared their cores with busy loops. The build was `0c212293`. With the fast ledger, it took 493 core-hours.
+A tenth of the replicas and of the gateways shared their cores with busy loops. Only 450 to 750 blocks waited for a fold, which is the easy end of a period, since every cell then holds all their runs. The build was `0c212293`. With the fast ledger, it took 493 core-hours.
 
 **The run is void by our own rule:** 23 clients' hosts and 18 of the archive's lost over 15% of their time, or were over 75% busy, in some period.
 None of 164.7 million answers was wrong or older, and P1, P2, P4 and P5 held. **P3 broke:** about 150 attempts waited over 2 s, and the slowest refusal took 3.0 s.
