@@ -39,3 +39,12 @@ With the last column, the slowest chore took 0.4 s, as before.
 
 Linking to more cells when most replicas die would remove most of these reads. But it opens thousands of connections [in the worst second](gateway-shares.md), and nothing has measured that.
 A window for each folder would need a second rule for a new bucket, whose folders share one rate. Old runs of histories still share the hot runs' schedule.
+
+## A small real fleet
+
+Four replicas with 200 MB disks and a gateway served a computed archive of 1.4 million blocks of 250 KB, with stray errors. Surges had 250 or 400 requests/s, and three replicas were killed. These are single runs on a busy machine.
+
+- With 100 reads a second for each folder and one replica left, 23% of 11,877 requests were refused, against 31% before the change. Refused pages of a block's transactions fell from 159 to 3.
+- With that limit, or 400 reads for the whole bucket, sealing went on, and the probe was never refused once a surge had ended. No refusal took over 1.7 s, and no answer was wrong or falsely "not found".
+- With 20 reads for each folder, neither build sealed in two minutes, and both refused a few requests between surges. The fleet's own reads of the marker were throttled.
+- A pause of the archive for 8 s held the tip for 9 to 10 s in both builds. No new block reached the replica, probably because [nobody could say that its hash was new](bugs/publishing/old-fleet-stops-without-archive.md).
