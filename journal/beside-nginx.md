@@ -122,3 +122,32 @@ to 0.49, of which the writes are most. A tip took 0.2 to 0.3 s to reach them all
 A port takes about 2,000 WebSockets, and a tip reached them all in 70 to 100 ms.
 
 A replica now has a loop for every core, where it had four at most. That was run on four cores only. Its young generation stays at 80 MB, which will probably be the next limit.
+
+## Beside 0.8.0
+
+These runs alternated 0.8.0 (`4c771d62`) with `3d558fe3`, in the order shown, on a 32-core AMD EPYC virtual machine with nginx 1.22.1. Neither was trained. Each was `./tipfleet bench cost --installation DIR`
+from `3d558fe3`, so 0.8.0's own load client was not measured. No run was left out, and every answer was right.
+
+| | 0.8.0 | `3d558fe3` | 0.8.0 | `3d558fe3` | 0.8.0 | `3d558fe3` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Time that the hypervisor took, over all cores, in s | 0.2 | **39** | **125** | 0.8 | 1.0 | 0.8 |
+| N, in µs | 10.86 | 12.00 | 16.14 | 10.96 | 11.86 | 10.53 |
+| The gateway's cost, in N | 1.60 | 1.57 | 1.90 | 1.58 | 1.68 | 1.53 |
+| The replica's | 1.45 | 1.35 | 1.53 | 1.22 | 1.24 | 1.16 |
+| A request's | 3.14 | 2.92 | 3.46 | 2.92 | 2.92 | 2.80 |
+| Its mean, with all imports and sealing | 3.13 | 3.25 | 3.52 | 3.37 | 2.97 | 2.93 |
+| The gateway's rate, over a proxy's | 1.34 | 1.68 | 1.33 | 1.67 | 1.42 | 1.55 |
+| Direct balances, over nginx's | 0.53 | 0.54 | 0.41 | 0.51 | 0.50 | 0.54 |
+| Median wait; nginx's, in µs | 368; 50 | 1,409; 66 | 424; 53 | 463; 52 | 438; 53 | 417; 50 |
+| Worst p99; nginx's, in µs | 3,703; 140 | 13,435; 4,047 | 3,654; 177 | 4,817; 401 | 3,785; 209 | 5,505; 205 |
+| The load client's cost, in N | 1.77 | 1.42 | 1.64 | 1.87 | 1.42 | 1.72 |
+| Requests/s through a warm gateway on one core | 41,924 | 26,652 | 34,841 | 45,436 | 37,196 | 51,760 |
+| The rate 15 s after a start, over that | 0.90 | 0.55 | 0.89 | 0.78 | 0.86 | 0.68 |
+| The start, in s | 4.0 | 9.9 | 4.4 | 4.8 | 4.2 | 4.9 |
+| Answers | 4,350,252 | 3,937,076 | 2,751,472 | 4,472,086 | 4,117,061 | 4,616,699 |
+| Refusals that were retried | 0 | 2,095 | 0 | 0 | 0 | 0 |
+
+The worst p99 rose by 1 to 2 ms in the undisturbed runs too. We did not find why, nor what caused the refusals. The ratio after a start fell mostly because the warm rate rose: in the undisturbed runs the
+rate after 15 s was about 35,000 requests/s, and 0.8.0's was 32,000 and 38,000.
+
+The manual's targets are the nearer ones. Those that the sections above weigh are 1.7 N for a request, 4 times a proxy's rate, and 4 and 5 times nginx's median wait and p99.
