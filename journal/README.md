@@ -228,6 +228,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [The check of borrowing, hubs, records and pipes](check-of-borrowing-and-hubs.md) | Testers found two new ways to lose data, which are gone, and an older one that is open. |
 | [Sealing after faults](sealing-after-faults.md) | Stand-ins no longer wait a whole cut for a zone that has borrowed its blocks, and racing evictions no longer undo a cut. Sealing still waits for the parts that a put-back has lost. |
 | [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |
+| [The scripts of earlier bugs, on 0.9.0](finds-on-0.9.md) | Of 251 scripts, 246 pass and five show stated limits. None shows a regression. |
 | [Upgrading to 0.9.0](upgrading-to-0.9.md) | No answer was wrong in rolling upgrades, corrected imports or faults at the sealer. A gateway that restarts can let the level rise, and a put-back loses abandoned tips. |
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
