@@ -203,7 +203,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | --- | --- |
 | [The simulation](simulation.md) | Bugs are planted by editing the real source in memory, and the checkers must catch each. Its checks of 0.4.0's read leases went with [them](polls.md). |
 | [Checking every answer](checking-every-answer.md) | Each load client regenerates the ledger, and keeps only numbers. |
-| [One large machine](one-large-machine.md) | 32 cores carry 200,000 checked requests/s at a p99 of 10 ms, against a target of 500,000. Single gateway threads fill first. |
+| [One large machine](one-large-machine.md) | 32 cores carry 200,000 checked requests/s at a p99 of 10 ms, against a target of 500,000. Single gateway threads fill first. Twelve replicas of eight cores carry 180,000 over a year of history. |
 | [The standard mix beside PostgreSQL](beside-postgres.md) | It keeps up with full blocks on a young ledger. On eight cores a replica carries three times its rate, but collapses under overload. |
 | [A model for hours](model-for-hours.md) | Those numbers moved to a mapped file, so the client's heap stays level. |
 | [Checking the promises](checking-the-promises.md) | The order in which blocks were published stands in for a linearizability search, and each host reduces its own record. |
@@ -224,7 +224,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [The first check of the new query path](check-of-the-new-path.md) | Testers found a loss and three kinds of wrong answer, of which one case is left. It lists what is unexplained, the tests that became weaker, and the missed targets. |
 | [Three zones and one cell](three-zones-and-a-cell.md) | Against a real bucket's habits, 45 replicas carried three of five losses of a zone within 300 ms. One cell carried 2,700 requests/s for each replica. |
 | [Three zones, a cut and the highest rate](three-zones-to-the-limit.md) | 45 replicas lost a zone three times at a p99 of about 210 ms, and carried the rate for each of 240. A cut showed a bug in benching. 180 replicas behind a thin front had 651 ms. |
-| [The full size](the-full-size.md) | 360 replicas lost a zone twice at 360,000 requests/s with no request failed, at a p99 of 365 and 218 ms. A return with empty disks failed some. |
+| [The full size](the-full-size.md) | 360 replicas lost a zone four times at 360,000 requests/s with no request failed, at a p99 of 218 to 412 ms. Most returns, and the loss of 60%, failed some. |
 | [The check of borrowing, hubs, records and pipes](check-of-borrowing-and-hubs.md) | Testers found two new ways to lose data, which are gone, and an older one that is open. |
 | [Sealing after faults](sealing-after-faults.md) | Stand-ins no longer wait a whole cut for a zone that has borrowed its blocks, and racing evictions no longer undo a cut. Sealing still waits for the parts that a put-back has lost. |
 | [The check of the features](check-of-the-features.md) | Testers found a skipped deposit and eight other wrong answers in new code, which are fixed. It lists what is left. |

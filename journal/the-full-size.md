@@ -1,7 +1,7 @@
 # The full size
 
-**Outcome:** 360 one-core replicas with a year of history lost the leader's zone twice at 360,000 requests/s, and no request failed. **The p99 in the 10 s of the loss was 365 ms and 218 ms,** against a target of 300.
-The zone's return with empty disks failed 224,542 requests, and the loss of 60% of the replicas 106,976.
+**Outcome: the target is missed.** In two runs, 360 one-core replicas with a year of history lost the leader's zone four times at 360,000 requests/s, and no request failed in a loss or while the zone was away.
+**The p99 in the 10 s of the loss was 365, 218, 412 and 346 ms,** against a target of 300. Three of the four returns of the zone, and both losses of 60% of the replicas, failed requests. [The second run](#the-second-run) had worse hosts.
 
 [The question](where-the-time-goes.md#the-question-of-the-full-size) was written first. 400 replicas with enough hosts in front need 542 machines, and 500 were to be had, so we kept the front and took 360 replicas.
 
@@ -74,3 +74,43 @@ The same hosts then carried a new ledger with 0.8 MB every 250 ms, at 180,000 re
 The counters gave each failure a cause. In the loss of 60%, a few throttled folders shrank a window that all reads of the archive shared. In the empty return, the rig's archive computed a base that it had not prepared, on all of its hosts at once.
 Both causes are inferred, and mended. Do the same faults now fail nothing? The empty returns of 45 and 180 replicas failed no request, so only this size can tell. The archive's hosts now count by period, which can confirm the causes or refute them.
 It also gives two more losses of a zone, on the code of the release.
+
+## The second run
+
+This is `fd3fc571`, on 500 new machines, with the same plan but shorter periods. Some replicas were still downloading their share when it began. It took 420 core-hours, and is void too.
+**One of the five coordinator nodes never started,** which we saw only afterwards, when its error had gone with the machine. So each loss took one node, the leader, and left three as in the first run, but calm periods had four. `filled` checked only replicas, and now checks every node.
+None of 142.3 million answers was wrong or older, and P1, P2, P4 and P5 held. P3 broke, with about 390 waits of over 2 s, and the slowest refusal took 3.0 s.
+
+| | Usual | Peak | **First loss** | Away | It returns | **Second loss** | Away | It returns empty | Usual | 60% are killed | After that |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 50 | 50 | **10** | 30 | 50 | **10** | 30 | 80 | 50 | 35 | 35 |
+| Failed | 783 | 437 | **0** | 0 | 11,216 | **0** | 0 | 695 | 305 | 206,121 | 0 |
+| p50, ms | 25 | 30 | **48** | 49 | 51 | **45** | 49 | 65 | 29 | 65 | 55 |
+| p99 | 231 | 291 | **412** | 356 | 872 | **346** | 375 | 721 | 242 | infinite | 573 |
+| p99 in the worst 10 s | 1,475 | 416 | | 385 | 3,539 | | 399 | 971 | 274 | infinite | 655 |
+| p99 of queries of recent history | 65 | 84 | 163 | 138 | 471 | 152 | 142 | 268 | 94 | 532 | 279 |
+| Tip lag, p50 | 1,061 | 1,173 | 1,507 | 1,242 | 1,536 | 1,203 | 1,311 | 2,053 | 1,302 | 1,607 | 1,692 |
+
+The 783 and the 437 each came from one client, and the 305 were sent in the 2 s before the kill.
+
+**Nearly every wait was worse, and so were the hosts.** The load client and the tunnel did not change between the runs, so they show the hosts' part. The serving path changed only by moves and by the second schedule for throttled runs.
+We think that the hosts and the missing node explain it, but single runs on different machines cannot exclude a regression.
+
+| At the peak | First run | Second |
+| --- | --- | --- |
+| Stolen from a client; a gateway; a replica | 13; 16; 8% | 19; 20; 9% |
+| A replica's time outside Java, for each 1,000 packets a second | 12% | 16% |
+| A surviving replica's host, busy: median; in the first loss | 64; 74% | 71; 78% |
+| In the first loss, a gateway's requests wait, in seconds a second: proof; replicas; archive | 160; 115; 95 | 224; 190; 125 |
+
+- **The empty return** failed 695 requests in place of 224,542, on worse hosts, and the archive's hosts laid out next to no headers in it. That supports [the cause](cold-headers.md). Its p99 of 721 ms came with those hosts 91% busy. Half of the empty replicas held the newest block after 52 s, and all after 90 s.
+- **The loss of 60% got worse.** The archive's hosts were 81% busy, and throttled only 440 reads a second in all, while a gateway was refused 880 reads of runs a second. So [the second schedule](throttled-runs.md) is no cure, and its gain on real hosts is not shown.
+  The cause that is left is that a gateway links to too few cells to reach an owner of every shard.
+- **The warm return failed 11,216 requests in its first 10 s,** where the first run failed none. Half of the paused replicas took 17 s to catch up, and all 52 s, on hosts that were 89% busy. We did not find the cause.
+
+## What to try next
+
+1. Let a gateway link to more cells once it has no owner for some shards.
+2. Keep a returning gateway unready until its zone's replicas have room, and see whether that was the warm return's trouble.
+3. Shorten the proof. With a zone away it needs all three remaining coordinator nodes, so the most starved of them sets every request's wait: 14 to 33 ms on average.
+4. Run late in a period, when a cell cannot hold the unfolded runs.

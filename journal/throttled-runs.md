@@ -1,6 +1,6 @@
 # Throttled runs
 
-Outcome: while a bucket throttles a run that is no base, such runs are read by a second `ReadSchedule`. The gain is simulated only.
+Outcome: while a bucket throttles a run that is no base, such runs are read by a second `ReadSchedule`. It gained in simulation and on one machine, but [did not cure the loss of 60% on real hosts](the-full-size.md#the-second-run).
 
 ## The problem
 
