@@ -78,7 +78,7 @@ It also gives two more losses of a zone, on the code of the release.
 ## The second run
 
 This is `fd3fc571`, on 500 new machines, with the same plan but shorter periods. Some replicas were still downloading their share when it began. It took 420 core-hours, and is void too.
-**One of the five coordinator nodes never started,** which we saw only afterwards, when its error had gone with the machine. So each loss took one node, the leader, and left three as in the first run, but calm periods had four. `filled` checked only replicas, and now checks every node.
+**One of the five coordinator nodes never started,** which we saw only afterwards, when its error had gone with the machine. So each loss took one node, the leader, and left three as in the first run, but calm periods had four. `filled` checked only replicas, and now checks every node of the fleet.
 None of 142.3 million answers was wrong or older, and P1, P2, P4 and P5 held. P3 broke, with about 390 waits of over 2 s, and the slowest refusal took 3.0 s.
 
 | | Usual | Peak | **First loss** | Away | It returns | **Second loss** | Away | It returns empty | Usual | 60% are killed | After that |
