@@ -235,6 +235,7 @@ The rest of this page lists every entry by subject, and then [the bugs](#bugs).
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |
 | [The check of 0.7.0](independent-check-0.7.md) | A separate model checked over a million answers under faults, and found two bugs. Losing every feed can still split a burst. |
+| [The check of 0.9.0](check-of-0.9.md) | A separate model found no wrong answer in 428,792 under 97 faults, and before that one bug. On full cores a refusal can be late, and a rewind can close a replica's connections. |
 | [Contradictions in the manual](contradictions.md) | Where two pages of 0.5.0 disagreed, and whether the page or the product was mended. |
 | [Two more Ethereum clients](second-clients.md) | The follower against EthereumJS and Hardhat, through adapters. No balance or nonce differed. |
 
