@@ -115,3 +115,5 @@
 - [Splitting a request for the upstream node changed its limits, and hid errors of bad input](split-request-changes-limits.md)
 - [No check could show that anvil's result was its block's](anvil-names-no-block.md)
 - [A pinned call with no gas depended on the node's cap](pinned-call-takes-the-nodes-cap.md)
+- [A client's reset during a stall left a replica refusing](reset-stops-the-standby.md)
+- [A small page of Etherscan's lists read 1,000 transactions](small-page-reads-a-thousand.md)
